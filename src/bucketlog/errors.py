@@ -51,6 +51,10 @@ class OutcomeUnknown(Error):
         self.id = id
 
 
+class CannotStart(Error):
+    """A command could not be started here, so none of it ran."""
+
+
 class NotRestored(Error):
     """There is no checkout here, or it has never finished a restore."""
 

@@ -40,6 +40,9 @@ class _Pending:
     def __init__(self, deadline: Deadline) -> None:
         self.check = deadline.check
 
+    async def goes_on_after(self, generation: int) -> bool:
+        return False
+
 
 async def claim(
     checkout: Checkout,

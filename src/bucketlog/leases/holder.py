@@ -49,6 +49,9 @@ class Lease:
         """Raises `LeaseLost` once the lease has ended. Safe from any thread."""
         self.deadline.check()
 
+    async def goes_on_after(self, generation: int) -> bool:
+        return False
+
     async def lost(self) -> None:
         """Returns once the lease has ended, for any reason."""
         await self.deadline.ended()

@@ -31,6 +31,9 @@ class Fence(Protocol):
     def check(self) -> None:
         """Raises `LeaseLost` once the holder's deadline has passed. It is called before every send."""
 
+    async def goes_on_after(self, generation: int) -> bool:
+        """Waits while the work is suspended. True if it has gone on under a later grant than that one."""
+
 
 class Write:
     def __init__(self, request: Request | None, fences: Sequence[Fence], head_requests_before: int) -> None:

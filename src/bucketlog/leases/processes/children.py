@@ -15,11 +15,12 @@ import msgspec
 from bucketlog import host
 from bucketlog.errors import DiskError, LeaseLost
 from bucketlog.leases.deadline import lease_lost
-from bucketlog.leases.fences import FENCES_VARIABLE, ParentLease, Stamp, inherited_fences, parent_leases
 from bucketlog.leases.folder import leases_folder, write_note
 from bucketlog.leases.holder import Lease
+from bucketlog.leases.inherited import FENCES_VARIABLE, ParentLease, Stamp, inherited_fences, parent_leases
 from bucketlog.leases.processes.groups import ProcessGroup, Stream
 from bucketlog.leases.processes.terminal import Terminal
+from bucketlog.leases.tenure import Tenure
 from bucketlog.log.checkout import Checkout
 
 _KILL_LEAD_S = 0.05  # SIGKILL is sent this long before the deadline
@@ -30,7 +31,7 @@ _PARENT_POLL_S = 0.1  # a parent's renewals show only in its file
 
 async def run_child(
     checkout: Checkout,
-    lease: Lease,
+    holding: Lease | Tenure,
     argv: Sequence[str],
     *,
     env: Mapping[str, str] | None = None,
@@ -47,6 +48,7 @@ async def run_child(
     came so near to its deadline that the command was told to stop. In the `foreground` it also gets this process's
     terminal and inherited files.
     """
+    lease = holding.lease if isinstance(holding, Tenure) else holding
     path = leases_folder(checkout) / f"deadline-{lease.grant.token}"
     parents = [*parent_leases(), ParentLease(checkout.store_id.hex(), lease.name, lease.generation, str(path))]
     environ = {
