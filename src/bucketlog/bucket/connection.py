@@ -3,7 +3,9 @@
 import asyncio
 import io
 import socket
+import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import cast
 
 import httptools
@@ -15,6 +17,8 @@ SLOWEST_LINK_BYTES_PER_S = 8 << 10
 SCRATCH_BYTES = 320 << 10  # more than TLS reads at once: what it still holds when the server closes is lost
 _PRESIZE_MAX_BYTES = 1 << 30
 _WRITE_BYTES = 32 << 10  # an upload goes in slices, so that its progress can be seen
+# The kernels' own numbers: a Python that was built against old headers, as conda-forge's is, has no name for them.
+_TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 
 
 class Reply(Struct, gc=False):
@@ -129,7 +133,8 @@ class Connection(asyncio.BufferedProtocol):
         self._socket = transport.get_extra_info("socket")
         # Megabytes queued in buffers would make a slow upload look finished, and the wait for its reply like silence.
         self._transport.set_write_buffer_limits(_WRITE_BYTES)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _WRITE_BYTES)
+        with suppress(OSError):  # a sandbox's kernel may lack it, which only makes a slow upload time out sooner
+            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _WRITE_BYTES)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         """The rest of a large body goes from the socket straight to its place, past the parser."""
