@@ -1,18 +1,22 @@
 """The story of each bug that the simulation found, cut down to its few steps."""
 
 import asyncio
+import gc
 import io
-from contextlib import aclosing
+import sqlite3
+from contextlib import aclosing, closing
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from bucketlog.errors import DiskError, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.errors import DiskError, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.database import Database
 from bucketlog.protocol.head import HeadBytes, Traffic
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
 
 
@@ -191,3 +195,77 @@ async def test_a_writer_whose_posts_outlast_their_window_is_heard_in_the_end():
             node.spawn(write_for_ever(node))
         await asyncio.sleep(2)
         assert (await slow.db.put("slow", 1)).commit > 0
+
+
+@virtual
+async def test_verify_does_not_call_a_bucket_corrupt_because_collection_overtakes_it_twice():
+    with World() as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+
+        async def replace_every_object(value):
+            await b.db.put("k", value)
+            await b.db.snapshot(full=True)
+            await b.db.gc(keep_history=0)
+
+        await replace_every_object(0)
+        await a.db.sync()
+        hold = world.bucket.inject("hold", "GET", "lineages/", client="a", when=lambda key: "/snapshots/" in key)
+        verifying = a.spawn(a.db.verify(bucket=True))
+        for value in 1, 2:
+            await hold.reached()
+            [wanted] = [key for key in world.bucket.keys("lineages/") if "/snapshots/" in key]
+            await replace_every_object(value)
+            assert wanted not in world.bucket.objects
+            hold.when = lambda key: "/snapshots/" in key and key in world.bucket.objects
+            hold.release()
+        world.bucket.heal()
+        assert (await verifying).objects > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+@virtual
+async def test_two_processes_may_set_one_checkout_aside_at_once(seed):
+    with World(seed) as world:
+        a = await world.start("a", follow=False)
+        backup = dict(world.bucket.objects)
+        await a.db.put("lost", 1)
+        await a.db.close()
+        world.bucket.objects = backup
+        nodes = [a.machine.new_node() for _ in range(2)]
+        endings = await asyncio.gather(*(node.run(node.join(set_aside=True)) for node in nodes), return_exceptions=True)
+        assert [ending for ending in endings if isinstance(ending, Exception) and not isinstance(ending, Error)] == []
+        await a.machine.new_node().join(set_aside=True)
+        assert not (await (await world.start("a")).db.get("lost")).exists
+
+
+@virtual
+async def test_a_read_that_fails_just_as_it_is_cancelled_leaves_no_stray_error():
+    with World() as world:
+        a = await world.start("a")
+
+        async def fail():
+            caller.cancel()
+            raise Unavailable("The read failed.")
+
+        caller = a.spawn(a.db._checkout.patiently(fail()))
+        await asyncio.wait([caller])
+        assert caller.cancelled()
+        caller = None
+        await asyncio.sleep(1)
+        gc.collect()
+        assert running_loop().errors == []
+
+
+@virtual
+async def test_a_repair_replaces_a_database_whose_damage_only_a_write_meets():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b", follow=False)
+        await b.db.close()
+        await a.db.put("k", 1)
+        database = b.machine.path / ".bucketlog/state/state.db"
+        with closing(sqlite3.connect(database)) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+        with mock.patch.object(Database, "_is_damaged", return_value=False):  # as when SQLite's own check passes
+            b = await world.start("b", follow=False, max_staleness=0)
+            assert (await b.db.get("k")).value == 1

@@ -3,19 +3,11 @@ import subprocess
 import sys
 from collections import Counter
 
-import pytest
-
 from bucketlog_lab.checker import Report
 from bucketlog_lab.simulation.command import simulate_all
 from bucketlog_lab.simulation.scenario import simulate
 
 SEEDS = range(1000 if os.environ.get("CI") == "true" else 60)
-
-# Every seed that has found a bug. What a seed does shifts with the code, so test_found_bugs.py pins each story too.
-ONCE_FAILED = [9, 118, 154, 326, 356, 391, 428, 517, 544, 556, 578, 725, 754, 1386, 1461, 1664, 2100, 2345, 11153]
-ONCE_FAILED += [13241, 33068, 202530]
-# These failed through a mistake of the simulation's own, or repeated one of the bugs above.
-ONCE_FAILED += [6, 133, 285, 355, 445, 568, 661, 773, 822, 1029, 1471, 2298, 3021, 3091, 13150, 300343]
 
 
 def explain(result):
@@ -26,12 +18,6 @@ def test_no_seed_breaks_a_promise():
     results = list(simulate_all(SEEDS, len(os.sched_getaffinity(0))))
     assert [explain(result) for result in results if result.violations] == []
     assert Report([], sum((result.endings for result in results), Counter())).refused_share < 0.2
-
-
-@pytest.mark.parametrize("seed", ONCE_FAILED)
-def test_a_seed_that_once_failed(seed):
-    result = simulate(seed)
-    assert not result.violations, explain(result)
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed_and_whatever_ran_before():

@@ -64,11 +64,11 @@ class Index(Struct, frozen=True, array_like=True):
         return replace(self, segments=[*self.segments, segment], sealed_through=segment.last_round)
 
 
-class _Edit(Struct, frozen=True, array_like=True, tag=True):
-    """`apply` gives the edited index, or None if the edit no longer fits."""
+class _Edit(Struct, frozen=True, array_like=True):
+    """`apply` gives the edited index, or None if the edit no longer fits. Each one's tag is stored in posts."""
 
 
-class AddSnapshot(_Edit, frozen=True):
+class AddSnapshot(_Edit, frozen=True, tag="AddSnapshot"):
     snapshot: SnapshotRef
     oldest_upload: int  # the lowest round in the names of its manifest and new parts
     borrows_from: list[str]  # the manifests whose parts it reuses
@@ -84,7 +84,7 @@ class AddSnapshot(_Edit, frozen=True):
         return replace(index, snapshots=[*index.snapshots, self.snapshot])
 
 
-class MergeSegments(_Edit, frozen=True):
+class MergeSegments(_Edit, frozen=True, tag="MergeSegments"):
     merged: SegmentRef
 
     def apply(self, index: Index, at: Position) -> Index | None:
@@ -98,7 +98,7 @@ class MergeSegments(_Edit, frozen=True):
         return replace(index, segments=[*before, merged, *after])
 
 
-class RaiseFloor(_Edit, frozen=True):
+class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
     """Also forgets snapshots, and the segments that only they needed."""
 
     floor: int
@@ -112,7 +112,7 @@ class RaiseFloor(_Edit, frozen=True):
         return replace(index, snapshots=snapshots, segments=segments, floor=floor, collected=at)
 
 
-class Configure(_Edit, frozen=True):
+class Configure(_Edit, frozen=True, tag="Configure"):
     poll_s: float | None = None
     history_s: float | None = None
 

@@ -6,14 +6,15 @@ import logging
 import traceback
 from collections import Counter
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from hashlib import sha256
 from unittest import mock
 
 from bucketlog.api.base import checkout_of
-from bucketlog.errors import InvalidInput, OutcomeUnknown
+from bucketlog.errors import HistoryGone, OutcomeUnknown
 from bucketlog.log import pacing
+from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
 from bucketlog_lab.simulation import holding, records, upkeep
@@ -99,7 +100,7 @@ async def _storm_then_calm(stage: Stage, plan: Plan) -> None:
         await client.node.run(fleet.attempt(member, client, _finish(client)))
     newcomer = Member("newcomer", stage.world.machine("newcomer"))
     client = await _working_client(stage, fleet, newcomer)
-    await client.node.run(fleet.attempt(newcomer, client, _audit(client)))
+    await client.node.run(_audit(client))
     # The tiny tuning never lets upkeep rest, and `verify` would chase it.
     for machine in stage.world.machines.values():
         machine.reboot()
@@ -140,9 +141,13 @@ async def _finish(client: Client) -> None:
 
 
 async def _audit(client: Client) -> None:
+    """Nothing is wrong with this checkout or the bucket, so any error fails the run."""
     for id, store_id in client.in_doubt.items():
-        with suppress(OutcomeUnknown, InvalidInput):  # its part of the log may have been collected or lost
+        try:
             await client.settle(id, store_id)
+        except (OutcomeUnknown, HistoryGone) as error:
+            if window_of(parse_id(store_id)).start >= (await checkout_of(client.db).head()).index.first_round:
+                client.stage.fail("groundless error", f"the log holds every round that could decide {id}, yet: {error}")
     if client.stage.reached["granted: lock"]:
         for name in holding.LOCKS:
             async with client.lease(name, ttl=3, wait=None):

@@ -1,0 +1,244 @@
+"""Every stored structure, key and file name is as it was released, whatever the code now calls it.
+
+`stored_format.json` has the released bytes in hex, so that no search and replace can reach them. Add to it; never
+change what it holds. A structure may gain fields at its end, or under new names.
+"""
+
+import asyncio
+import json
+import re
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+from random import Random
+from typing import get_args
+
+import msgspec
+import pytest
+
+from bucketlog.errors import LeaseHeld
+from bucketlog.jobs import keys, ledger, model
+from bucketlog.jobs.skills import Skills
+from bucketlog.leases import grants, inherited, observations, roster
+from bucketlog.local import database, pools, shelf, table
+from bucketlog.local.debts import Debts
+from bucketlog.local.state import State
+from bucketlog.log import turns
+from bucketlog.log.folder import Membership
+from bucketlog.protocol import encoding, frames, head, index, manifest, names, proposals, records, segments
+from bucketlog.protocol.position import Position, genesis
+from bucketlog.tuning import Tuning
+from bucketlog.upkeep.importing import workspace
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+IN_HEX = json.loads(Path(__file__).with_name("stored_format.json").read_text())
+RELEASED = {name: bytes.fromhex(data) for name, data in IN_HEX.items()}
+BUSY = Tuning(tail_changes=2, census_one_in=1, census_period_s=1)
+
+# No two fields of a structure have one value, so that a change of their order shows.
+AT = Position(
+    store_id=b"s" * 16, lineage=b"l" * 8, round=1, commit=2, chain=b"c" * 16, digest=b"d" * 16, log_bytes=3, time=4.5
+)
+WRITES = records.Writes(keys=[b"k"], values=[b"1"])
+CHANGES = records.Changes(keys=[b"k", b"gone"], values=[b"1", None], versions=[3, 3])
+NOTE = frames.Note(author="a", message="m", attachment="t", key=b"k")
+SEGMENT = segments.SegmentRef(
+    key="g", first_round=1, last_round=2, last_commit=3, last_chain=b"c", last_time=4.5, size=5, oldest_attachment=6
+)
+SNAPSHOT = index.SnapshotRef(key="n", position=AT, size=1, reset_commit=2, attached_bytes=3, time=4.5)
+LINEAGE = index.Lineage(id=b"i", fork=AT, cause="rewind", commit=1, went_back_to=2, disputed_rounds=(3, 4))
+PART = manifest.PartRef(
+    checksum=b"c", size=1, root=b"r", first=b"f", last=b"l", count=2, digest=b"d", imported=b"i", version=3, key="k"
+)
+REQUEST = proposals.Request(
+    writes=WRITES,
+    expect=[(b"e", 1)],
+    fences=[(b"f", 2)],
+    ranges=[proposals.RangeCheck(start=b"a", end=b"z", count=3, commit=4)],
+    adds=[(b"n", b"5")],
+    message="m",
+    lineage=b"l",
+    last_round=6,
+    edit=index.RaiseFloor(floor=7, drop_snapshots=["n"]),
+    attachment="t",
+)
+PROPOSAL = proposals.Proposal(id=b"i" * 16, seen_round=1, seen_chain=b"c", author="a", request=REQUEST)
+ATTEMPT = model.Attempt(
+    runner="r", generation=1, started_at=2.5, ended_at=3.5, outcome="failed", exit_status=4, output="o", error="e"
+)
+
+IN_MESSAGEPACK = {
+    "front": head.Front(position=AT, traffic=head.Traffic(combiner=b"c", crowd=1), poll_s=2.5, frames_bytes=3),
+    "index": index.Index(
+        lineages=[LINEAGE],
+        snapshots=[SNAPSHOT],
+        segments=[SEGMENT],
+        sealed_through=1,
+        floor=2,
+        poll_s=3.5,
+        history_s=4.5,
+        attached_bytes=5,
+        collected=AT,
+    ),
+    "note": NOTE,
+    "manifest": manifest.Manifest(position=AT, parts=[PART]),
+    "post": proposals.Post(writer=b"w", expires=1.5, proposals=[PROPOSAL]),
+    "snapshot edit": index.AddSnapshot(snapshot=SNAPSHOT, oldest_upload=1, borrows_from=["b"]),
+    "merge edit": index.MergeSegments(merged=SEGMENT),
+    "settings edit": index.Configure(poll_s=1.5, history_s=2.5),
+    "block": CHANGES,
+    "page": table.Page(last_keys=[b"k"], pointers=table.POINTER.pack(1, 2, 3), filter=b"f"),
+    "watchers": roster._Seats(seats=[roster._Seat(rank=1.5, refreshed_at=2.5)]),
+    "local state": State(
+        position=AT,
+        parts="p",
+        runs="r",
+        base=genesis(b"s" * 16, b"l" * 8, 0.5),
+        tail_changes=1,
+        tail_bytes=2,
+        etag="e",
+        boot_id="b",
+        confirmed_at=3.5,
+    ),
+    "list of tables": shelf._List(refs=[PART]),
+    "local attachments": database._Attachments(payloads={"t": b"p"}),
+    "heartbeats seen": observations._Saved(
+        boot_id="b", sightings={"t": observations.Sighting(key=b"k", version=1, etag="e", since=2.5)}
+    ),
+}
+IN_JSON = {
+    "grant": grants.Terms(token="t", last_round=1, ttl_s=2.5, holder="h", pid=3, granted_at=4.5),
+    "job": ledger.Stored(
+        name="n",
+        submitted_at=1.5,
+        args=msgspec.Raw(b"[2]"),
+        state="failed",
+        queue="q",
+        priority=3,
+        due_at=4.5,
+        attempts=[ATTEMPT],
+        excused=5,
+        keep_until=6.5,
+    ),
+    "claim": ledger.Claim(runner="r", skills="s", started_at=1.5, attempts=2, keep_days=3.5),
+    "what a runner can do": Skills(jobs={"n": "q"}, queues=["u"]),
+    "store.json": Membership(url="u", store_id="s", is_joining=True),
+    "inherited lease": inherited.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
+    "deadline file": inherited.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
+}
+STRUCTURES = {name: (msgspec.msgpack, value) for name, value in IN_MESSAGEPACK.items()}
+STRUCTURES |= {name: (msgspec.json, value) for name, value in IN_JSON.items()}
+
+
+def lines(*texts):
+    return b"\n".join(text if isinstance(text, bytes) else text.encode() for text in texts)
+
+
+def exact_bytes():
+    """A released reader refuses a word or number that it does not know, so those lists may not even grow."""
+    kind, verdict = encoding.Kind, frames.Verdict
+    kinds = [kind.FRONT, kind.INDEX, kind.SEGMENT, kind.ATTACHMENT, kind.MANIFEST, kind.POST, kind.HEARTBEAT]
+    verdicts = [verdict.COMMITTED, verdict.EDITED, verdict.CONFLICT, verdict.LEASE_LOST, verdict.OLD_LINEAGE]
+    verdicts += [verdict.NOT_A_NUMBER, verdict.CANCELLED, verdict.TOO_LATE, verdict.COLLECTED]
+    return {
+        "envelope": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
+        "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
+        "verdicts": bytes([*verdicts, len(verdict)]),
+        "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
+        "job states": lines(*sorted(get_args(model.State))),
+        "attempt outcomes": lines(*sorted(get_args(model.Outcome))),
+        "id": proposals.new_id(1, 2, Random(0)),
+        "hashes": lines(records.digest_bytes(records.record_hash(b"k", b"1", 2)), frames.key_mark(b"k")),
+        "start of a table": table.MAGIC,
+        "fences variable": lines(inherited.FENCES_VARIABLE),
+        "object keys": lines(
+            names.HEAD,
+            names.SPOT_CHECK,
+            roster.ROSTER,
+            IN_JSON["grant"].heartbeat,
+            names.new_post(1, b"i" * 16, names.INBOX_SHARDS, Random(0)),
+            *(names.new_object(folder, AT, Random(0)) for folder in get_args(names.Folder)),
+        ),
+        "system keys": lines(
+            *map(grants.lease_key, [grants.user_lease("n"), grants.job_lease("i"), grants.MAINTENANCE]),
+            grants.RECOVERY,
+            keys.JOB,
+            keys.waiting_key(("n", "q", 1), "i"),
+            keys.running_key("i"),
+            keys.seat_key("r", 1),
+            keys.SKILLS,
+            keys.MARK,
+            keys.PRUNED,
+            turns._TICKETS,
+        ),
+    }
+
+
+def some_frame():
+    draft = frames.Draft(AT.lineage, AT.commit, b"D" * 16, changes=CHANGES)
+    draft.decide(b"i" * 16, frames.Verdict.COMMITTED, frames.Note("a", "m"))
+    draft.decide(b"j" * 16, frames.Verdict.CONFLICT, frames.Note(key=b"k"))
+    return draft.frame(AT, 5.5)
+
+
+def released_part(value, released):
+    """Without the fields that have been added since."""
+    if isinstance(value, list) and isinstance(released, list):
+        return [released_part(*pair) for pair in zip(value, released, strict=False)]
+    if isinstance(value, dict) and isinstance(released, dict):
+        return {name: released_part(value[name], released[name]) for name in value.keys() & released.keys()}
+    return value
+
+
+@pytest.mark.parametrize("name", STRUCTURES)
+def test_a_structure_is_read_and_written_as_released(name):
+    codec, value = STRUCTURES[name]
+    assert codec.decode(RELEASED[name], type=type(value)) == value
+    released = codec.decode(RELEASED[name])
+    assert released_part(codec.decode(codec.encode(value)), released) == released
+
+
+@pytest.mark.parametrize("name", exact_bytes())
+def test_names_and_numbers_are_as_released(name):
+    assert exact_bytes()[name] == RELEASED[name]
+
+
+def test_a_frame_is_read_and_written_as_released():
+    """Its bytes depend on zstd's version, so they are compared through the reader that the released ones pin."""
+    for frame in frames.decode_frame(RELEASED["frame"]), some_frame():
+        assert (frame.previous, frame.lineage, frame.digest) == (AT.chain, AT.lineage, b"D" * 16)
+        assert (frame.round, frame.commit, frame.log_bytes, frame.time) == (2, 3, 3 + len(frame.data), 5.5)
+        assert (frame.flags, frame.ids(), frame.verdicts()) == (12, [b"i" * 16, b"j" * 16], b"\0\2")
+        assert frame.notes() == [frames.Note("a", "m"), frames.Note(key=b"k")]
+        assert frame.changes({}) == CHANGES
+        assert frame.data[-4:] == RELEASED["frame"][-4:]
+
+
+async def names_in_use(world):
+    """The paths in a busy checkout and its tables' columns, with what is random left out."""
+    a = await world.start("a")
+    for number in range(6):
+        await a.db.put(f"k{number}", number)
+        await a.db.snapshot()
+    b = await world.start("b")
+    async with b.db.lease("deploy"):
+        await a.db.sync()
+        await a.db.leases()
+        with pytest.raises(LeaseHeld):
+            async with a.db.lease("deploy", wait=0):
+                pass
+    await asyncio.sleep(30)
+    Debts(folder := a.machine.path / ".bucketlog").add(10**6)
+    paths = {re.sub("[0-9a-f]{32}", "HEX", str(path.relative_to(folder))) for path in folder.rglob("*")}
+    with closing(sqlite3.connect(folder / "state/state.db")) as connection:
+        query = "SELECT m.name || '.' || c.name FROM sqlite_master m, pragma_table_info(m.name) c"
+        paths |= {name for (name,) in connection.execute(query)}
+    markers = {re.sub("[0-9a-f]+(?=-|$)", "N", key) for key in world.bucket.keys("census/")}
+    return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout.access._note.name}
+
+
+@virtual
+async def test_a_checkout_keeps_its_files_under_the_released_names():
+    with World(tuning=BUSY) as world:
+        assert set(RELEASED["file names"].decode().split()) <= await names_in_use(world)
