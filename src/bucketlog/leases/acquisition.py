@@ -54,9 +54,27 @@ async def claim(
     fences: Sequence[Fence] = (),
     revoked: Grant | None = None,
 ) -> Lease:
+    """Like `obtain`, but a grant that lands too late to start anything is closed again, with the writes of `undo`."""
+    lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
+    if lease.is_lost or lease.deadline.at - checkout.env.now() <= lease.timing.grace_s:
+        await lease.abandon(undo(lease.generation) if undo else None)
+        raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
+    return lease
+
+
+async def obtain(
+    checkout: Checkout,
+    name: str,
+    ttl_s: float,
+    extra: Request | None = None,
+    *,
+    fences: Sequence[Fence] = (),
+    revoked: Grant | None = None,
+) -> Lease:
     """Commit a grant together with `extra`. Raises `Conflict` unless the lease is free, or is held by `revoked`.
 
-    A grant that lands too late to start anything is closed again, with the writes that `undo` gives for its generation.
+    That is a grant whose holder has stopped: its heartbeat says so, or it was this process's own and is lost.
+    The new lease may be lost already, if its grant was slow to land.
     """
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
     while True:
@@ -75,9 +93,6 @@ async def claim(
     except BaseException:
         renewal.stop("nobody waited for it")
         raise
-    if lease.is_lost or lease.deadline.at - checkout.env.now() <= lease.timing.grace_s:
-        await lease.abandon(undo(lease.generation) if undo else None)
-        raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
     return lease
 
 

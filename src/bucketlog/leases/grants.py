@@ -1,4 +1,4 @@
-"""Grants as records of the log. A record's version is its generation, so an open grant is never rewritten."""
+"""Grants as records of the log. A record's version is its generation, and fences the writes made under it."""
 
 from typing import Final
 
@@ -52,6 +52,10 @@ class Grant(Terms, frozen=True, gc=False):
 
     def is_open(self, state: State) -> bool:
         return version_of(state, self.key) == self.generation
+
+    def is_held(self, state: State) -> bool:
+        """Open, or rewritten as it was: that refuses the holder's writes, and leaves it the lease to stop under."""
+        return (found := read_grant(state, self.name)) is not None and found.token == self.token
 
 
 _decode = msgspec.json.Decoder(Grant).decode

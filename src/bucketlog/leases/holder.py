@@ -152,7 +152,7 @@ class Lease:
             self._renewal.stop("the bucket no longer holds the log that granted it")
         try:
             view = self._checkout.local.view()
-            is_open = self.grant.is_open(view)
+            is_open = self.grant.is_held(view)
         except Corrupt as error:
             self._checkout.note_damage(error)
             return

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.interface import CREATE
 from bucketlog.errors import Corrupt
@@ -38,7 +39,10 @@ class Observations:
 
     def of(self, grant: Grant) -> Sighting:
         """A grant that is met for the first time is guessed to have no heartbeat."""
-        return self._sightings.get(grant.token) or self._begin(grant.token, grant.key, grant.generation, CREATE)
+        seen = self._sightings.get(grant.token) or self._begin(grant.token, grant.key, grant.generation, CREATE)
+        if seen.version < grant.generation:  # a rewritten grant keeps its heartbeat
+            seen = self._sightings[grant.token] = replace(seen, version=grant.generation)
+        return seen
 
     def note(self, grant: Grant, etag: str) -> None:
         """Call it after the reply has arrived: the version may have been written just before."""
