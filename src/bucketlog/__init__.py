@@ -8,7 +8,7 @@ from bucketlog.api.database import Database
 from bucketlog.api.leases import Lease, LeaseInfo
 from bucketlog.api.opening import init, join, open
 from bucketlog.api.recovery import recover
-from bucketlog.api.results import Outcome, Position, Record, Saved
+from bucketlog.api.results import Outcome, Position, Record, Saved, Transacted
 from bucketlog.api.status import Status
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.transfer import Exported, Imported
@@ -28,6 +28,7 @@ from bucketlog.errors import (
     OutcomeUnknown,
     Unavailable,
 )
+from bucketlog.log.doubts import write_ids
 from bucketlog.upkeep.events import Change, Commit, LineageChanged
 from bucketlog.upkeep.reports import Collection, Recovery, Snapshot, Verification
 
@@ -87,6 +88,7 @@ __all__ = [
     "Scan",
     "Snapshot",
     "Status",
+    "Transacted",
     "Transaction",
     "Unavailable",
     "Verification",
@@ -99,4 +101,5 @@ __all__ = [
     "join",
     "open",
     "recover",
+    "write_ids",
 ]

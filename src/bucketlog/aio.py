@@ -20,6 +20,7 @@ from bucketlog.errors import (
     OutcomeUnknown,
     Unavailable,
 )
+from bucketlog.log.doubts import write_ids
 
 __all__ = [
     "Conflict",
@@ -40,4 +41,5 @@ __all__ = [
     "join",
     "open",
     "recover",
+    "write_ids",
 ]

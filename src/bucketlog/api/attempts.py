@@ -4,10 +4,10 @@ import inspect
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from bucketlog.api.results import Saved
+from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
-from bucketlog.errors import Conflict, Corrupt, OutcomeUnknown
+from bucketlog.errors import Conflict, Corrupt, InvalidInput, OutcomeUnknown
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.turns import Turn, contended_key
 from bucketlog.protocol.proposals import Request
@@ -24,7 +24,7 @@ class Attempts:
         self._conflicts = 0
         self._turn: Turn | None = None
 
-    async def run(self, function: Callable[[Transaction], Any]) -> Saved:
+    async def run(self, function: Callable[[Transaction], Any]) -> Transacted:
         # Only the first try needs to ask the bucket: a refusal, or a turn, leaves the copy just confirmed.
         max_staleness: float | None = 0
         was_repaired = False
@@ -42,22 +42,25 @@ class Attempts:
             await self._leave_queue()
             raise
 
-    async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Saved | None:
+    async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
         transaction = Transaction(View(view, self._checkout.note_damage), self._checkout)
-        if inspect.isawaitable(result := function(transaction)):
-            await result
+        if inspect.isawaitable(value := function(transaction)):
+            value = await value
+        if inspect.isgenerator(value) or inspect.isasyncgen(value):
+            raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
         request, turn = transaction._request(self._message), self._turn
         if not request.writes.keys:
             await self._leave_queue()
-            return Saved(transaction.commit, transaction.lineage)
+            return Transacted(transaction.commit, transaction.lineage, value, transaction.commit)
         if turn is None:
             key = await self._checkout.read(lambda newest: contended_key(newest, request), None)
             if key is not None:
                 await self._queue_for(key)
                 return None
         try:
-            return await self._save(turn.ended_by(request) if turn else request)
+            saved = await self._save(turn.ended_by(request) if turn else request)
+            return Transacted(saved.commit, saved.lineage, value, transaction.commit)
         except Conflict as conflict:
             self._conflicts += 1
             if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and self._checkout.env.now() >= self._give_up_at:

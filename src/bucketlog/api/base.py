@@ -1,21 +1,27 @@
 """What every feature of the async and the blocking database builds on."""
 
 import asyncio
+import inspect
 import os
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
-from concurrent.futures import CancelledError, Future
+from concurrent.futures import CancelledError, Future, wait
+from contextlib import contextmanager, suppress
 from functools import wraps
 from queue import SimpleQueue
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from bucketlog.errors import Error
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.commits import CLOSED
+from bucketlog.log.doubts import naming_writes
 
 A = TypeVar("A")
 T = TypeVar("T")
 P = ParamSpec("P")
+
+_STOPPING_WAIT_S = 10.0
+_SIGNAL_CHECK_S = 1.0
 
 
 class AsyncBase:
@@ -47,11 +53,8 @@ class LoopThread:
         self._thread.start()
 
     def run(self, work: Awaitable[T]) -> T:
-        future = self._start(work)
-        try:
+        with self._running(work) as future:
             return _result(future)
-        finally:
-            future.cancel()
 
     def run_calling_back(
         self, start: Callable[[Callable[[A], Awaitable[Any]]], Awaitable[T]], function: Callable[[A], Any]
@@ -65,9 +68,8 @@ class LoopThread:
             calls.put((argument, answer))
             return await asyncio.wrap_future(answer)
 
-        future = self._start(start(call_back))
-        future.add_done_callback(lambda _: calls.put(None))
-        try:
+        with self._running(start(call_back)) as future:
+            future.add_done_callback(lambda _: calls.put(None))
             for argument, answer in iter(calls.get, None):
                 try:
                     answer.set_result(function(argument))
@@ -76,8 +78,6 @@ class LoopThread:
                 except Exception as error:
                     answer.set_exception(error)
             return _result(future)
-        finally:
-            future.cancel()
 
     def require_same_process(self) -> None:
         """Neither the thread nor a SQLite connection survives a fork."""
@@ -89,18 +89,36 @@ class LoopThread:
         if threading.current_thread() is self._thread:
             raise Error("A callback runs on its database's own thread, and cannot wait for it. Use another thread.")
 
-    def _start(self, work: Awaitable[T]) -> Future[T]:
-        """The caller's context goes along, and with it the leases that fence its writes."""
-        try:
-            self._require_other_thread()
-            with self._starting:
-                if self._is_closed or not self._thread.is_alive():
-                    raise Error(CLOSED)
-                return asyncio.run_coroutine_threadsafe(_await(work), self.loop)
-        except Error:
-            if isinstance(work, Coroutine):
-                work.close()
-            raise
+    @contextmanager
+    def _running(self, work: Awaitable[T]) -> Iterator[Future[T]]:
+        """If the block is interrupted, the work has stopped by the time that the caller hears of it.
+
+        The caller's context goes along, and with it the leases that fence its writes.
+        """
+        call = _Call(work)
+        with naming_writes():
+            try:
+                self._require_other_thread()
+                with self._starting:
+                    if self._is_closed or not self._thread.is_alive():
+                        raise Error(CLOSED)
+                    self.loop.call_soon_threadsafe(call.start)
+            except Error:
+                call.discard()
+                raise
+            except BaseException:
+                self._interrupt(call)
+                raise
+            try:
+                yield call.future
+            finally:
+                self._interrupt(call)
+
+    def _interrupt(self, call: "_Call[Any]") -> None:
+        if not call.future.done():
+            with suppress(RuntimeError):  # the loop has closed
+                self.loop.call_soon_threadsafe(call.cancel)
+                wait([call.future], _STOPPING_WAIT_S)
 
     def iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
         try:
@@ -130,13 +148,54 @@ class LoopThread:
             self.loop.close()
 
 
+class _Call(Generic[T]):
+    """Unlike that of `run_coroutine_threadsafe`, its future ends only when its task has."""
+
+    def __init__(self, work: Awaitable[T]) -> None:
+        self._work = work
+        self._task: asyncio.Future[T] | None = None
+        self.future: Future[T] = Future()
+
+    def start(self) -> None:
+        self._task = asyncio.ensure_future(self._work)
+        self._task.add_done_callback(self._finish)
+
+    def cancel(self) -> None:
+        if self._task:
+            self._task.cancel()
+        else:
+            self.discard()
+
+    def discard(self) -> None:
+        if isinstance(self._work, Coroutine):
+            self._work.close()
+        self.future.cancel()
+        self.future.set_running_or_notify_cancel()
+
+    def _finish(self, task: asyncio.Future[T]) -> None:
+        if task.cancelled():
+            self.discard()
+        elif (error := task.exception()) is not None:
+            self.future.set_exception(error)
+        else:
+            self.future.set_result(task.result())
+
+
 def _result(future: Future[T]) -> T:
     try:
+        while not wait([future], _SIGNAL_CHECK_S).done:  # a signal may reach another thread, and leave this one asleep
+            pass
         return future.result()
     except CancelledError:
         if not future.cancelled():  # it came from the user's own function
             raise
         raise Error("The database was closed during this call. Open it again, and check what was done.") from None
+
+
+def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
+    """Call a blocking caller's function on its own thread, to its end even if it is async."""
+    result = function(argument)
+    return asyncio.run(_await(result)) if inspect.iscoroutine(result) else result
 
 
 async def _await(work: Awaitable[T]) -> T:

@@ -37,6 +37,15 @@ class Saved(Struct, frozen=True):
         return cls(decision.commit, decision.lineage.hex())
 
 
+class Transacted(Struct, frozen=True):
+    """How a transaction ended."""
+
+    commit: int | None  # None if it wrote nothing
+    lineage: str
+    value: Any  # what its function returned, on the run that counted
+    read_at: int  # the commit that this run read
+
+
 class Position(Struct, frozen=True):
     commit: int
     lineage: str

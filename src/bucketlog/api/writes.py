@@ -5,8 +5,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import Attempts
-from bucketlog.api.base import AsyncBase, BlockingBase, blocking
-from bucketlog.api.results import Outcome, Saved
+from bucketlog.api.base import AsyncBase, BlockingBase, blocking, call_plainly
+from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
@@ -49,10 +49,10 @@ class AsyncWrites(AsyncBase):
 
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 
-    async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Saved:
+    async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
         """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
 
-        A transaction that writes nothing makes no commit, and gives the one that it read.
+        It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
         return await Attempts(self._checkout, self._save, message).run(function)
 
@@ -78,12 +78,14 @@ class Writes(BlockingBase):
     commit = blocking(AsyncWrites.commit)
     outcome = blocking(AsyncWrites.outcome)
 
-    def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Saved:
-        """Run `function` and commit its writes; rerun it if what it read has changed.
+    def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
+        """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
 
-        A transaction that writes nothing makes no commit, and gives the one that it read.
+        It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
-        return self._thread.run_calling_back(partial(self._inner.transact, message=message), function)
+        return self._thread.run_calling_back(
+            partial(self._inner.transact, message=message), partial(call_plainly, function)
+        )
 
 
 def _expect(key: str, version: int | None) -> dict[str, int] | None:

@@ -3,68 +3,94 @@
 import asyncio
 import os
 import signal
+import sys
 import threading
+import time
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from bucketlog.cli.session import Session
+from bucketlog.log.doubts import naming_writes, write_ids
 
 _THREADS_WAIT_S = 1.0
+_NUDGE_S = 0.05
+_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 
 Handler = Callable[[Session], Awaitable[int | None]]
 
 
 def run_until_interrupted(handler: Handler, session: Session) -> int:
-    return asyncio.run(_Run(session).main(handler))
+    try:
+        return asyncio.run(_Run(session).main(handler))
+    finally:  # Python would put the default back as it exits, and a late signal would belie the result
+        for number in _SIGNALS:
+            signal.signal(number, signal.SIG_IGN)
+
+
+def _exit_soon(code: int) -> None:
+    """The checkout is closed, but a thread that is blocked on a pipe would keep the process alive."""
+    last_resort = threading.Timer(_THREADS_WAIT_S, os._exit, [code])
+    last_resort.daemon = True
+    last_resort.start()
 
 
 class _Run:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._signal: int | None = None
-        self._ids_in_doubt: list[str] = []
 
     async def main(self, handler: Handler) -> int:
         self._loop, self._task = asyncio.get_running_loop(), asyncio.current_task()
-        for number in signal.SIGINT, signal.SIGTERM:
-            signal.signal(number, self._on_signal)
+        self._listen()
         try:
-            return await handler(self._session) or 0
-        except (asyncio.CancelledError, KeyboardInterrupt):
+            with naming_writes():
+                return await handler(self._session) or 0
+        except (asyncio.CancelledError, KeyboardInterrupt) as error:
             if self._signal is None:
                 raise
-            code = self._report(self._signal)
-            # The checkout is closed, but a thread that is blocked on a pipe would keep the process alive.
-            last_resort = threading.Timer(_THREADS_WAIT_S, os._exit, [code])
-            last_resort.daemon = True
-            last_resort.start()
+            code = self._report(self._signal, error)
+            _exit_soon(code)
             return code
-        finally:
-            for number in signal.SIGINT, signal.SIGTERM:
-                signal.signal(number, signal.SIG_DFL)
+
+    def _listen(self) -> None:
+        reading, writing = os.pipe()
+        os.set_blocking(writing, False)
+        signal.set_wakeup_fd(writing, warn_on_full_buffer=False)
+        signal.signal(signal.SIGURG, lambda *_: None)
+        threading.Thread(target=self._nudge, args=[reading], name="bucketlog signals", daemon=True).start()
+        sys.unraisablehook = self._on_unraisable
+        for number in _SIGNALS:
+            if number != signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:  # as under nohup
+                signal.signal(number, self._on_signal)
+
+    def _nudge(self, arrivals: int) -> None:
+        """Python runs a handler only once the main thread wakes, and it sleeps on if the signal came just before."""
+        while number := os.read(arrivals, 1):
+            if signal.getsignal(number[0]) == self._on_signal:
+                time.sleep(_NUDGE_S)
+                signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)
 
     def _on_signal(self, number: int, _: object) -> None:
+        if self._task and self._task.done():  # the result is out, and the exit code must agree with it
+            return
         if self._session.on_signal:
             self._loop.call_soon_threadsafe(self._session.on_signal, number)
             return
         self._signal = number
         if asyncio.current_task(self._loop) is self._task:  # busy, or blocked on a pipe: the loop would not get a turn
-            self._note_doubts()
             raise KeyboardInterrupt
-        self._loop.call_soon_threadsafe(self._cancel)
+        self._cancel()
+
+    def _on_unraisable(self, unraisable: Any) -> None:
+        if unraisable.exc_type is KeyboardInterrupt:  # it was raised in a finalizer, which swallows it
+            self._cancel()
+        else:
+            sys.__unraisablehook__(unraisable)
 
     def _cancel(self) -> None:
-        """In one step of the loop, so that no write is sent between the two."""
-        self._note_doubts()
         if self._task:
-            self._task.cancel()
+            self._loop.call_soon_threadsafe(self._task.cancel)
 
-    def _note_doubts(self) -> None:
-        if checkout := self._session.checkout:
-            self._ids_in_doubt += (id.hex() for id in checkout.writer.unsettled_ids())
-
-    def _report(self, number: int) -> int:
-        ids = list(dict.fromkeys(self._ids_in_doubt))
-        advice = "".join(f" A write may or may not be saved: `bucketlog outcome {id}` settles it." for id in ids)
-        return self._session.console.error(
-            "Interrupted", f"Interrupted.{advice} {self._session.advice}".rstrip(), 128 + number, ids=ids
-        )
+    def _report(self, number: int, error: BaseException) -> int:
+        words = ["Interrupted.", *getattr(error, "__notes__", ()), self._session.advice]
+        return self._session.console.error("Interrupted", " ".join(words).rstrip(), 128 + number, ids=write_ids(error))

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -11,6 +12,7 @@ from bucketlog.errors import Corrupt, Error, NotRestored, OutcomeUnknown, withou
 from bucketlog.local.copy import LocalCopy, View
 from bucketlog.log.access import WriteAccess
 from bucketlog.log.commits import CLOSED, Committer
+from bucketlog.log.doubts import Doubts
 from bucketlog.log.follower import Follower
 from bucketlog.log.pending import Fence
 from bucketlog.log.remote import DamagedObject, Remote, logger
@@ -26,6 +28,7 @@ from bucketlog.protocol.proposals import Request
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
+_FROZEN_S = 2.0
 
 
 class Checkout:
@@ -41,7 +44,9 @@ class Checkout:
         self.follower = Follower(self.replica, self.local, env)
         self.writer = Writer(self.remote, self.local, self.replica)
         self.access = WriteAccess(folder, remote)
-        self._committer = Committer(self.remote, self.replica, self.writer)
+        self._committer = Committer(self.remote, self.replica, self.writer, Doubts(folder))
+        self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
+        self.tracking = self._committer.tracking
         self._is_following = False
         self._is_closed = False
         self._background: dict[asyncio.Task[None], None] = {}
@@ -84,12 +89,13 @@ class Checkout:
         self._readings[task] = None
         try:
             while not self._is_closed:
-                progress = self.remote.progress
+                progress, began_at = self.remote.progress, self.env.now()
                 if (await asyncio.wait([task], timeout=self.timeout_s))[0]:
                     if task.cancelled():
                         break
                     return task.result()
-                if self.remote.progress == progress:
+                was_frozen = self.env.now() - began_at > self.timeout_s + _FROZEN_S  # as a job is through an outage
+                if self.remote.progress == progress and not was_frozen:
                     raise self.remote.unavailable(f"catch up with {self.bucket.url}")
             raise Error(CLOSED)
         finally:
@@ -172,8 +178,7 @@ class Checkout:
     async def close(self) -> None:
         try:
             await stop(*self._background)
-            self._committer.is_closed = True
-            await self.writer.close()
+            await self._committer.close()
             # Short-lived commands must finish these, or a checkout used only by them would never recover.
             with suppress(Error):
                 if self.replica.is_damaged:

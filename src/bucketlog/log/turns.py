@@ -10,6 +10,7 @@ from xxhash import xxh3_64_digest
 from bucketlog.errors import Error
 from bucketlog.local.copy import View
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.doubts import as_errand
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
 
@@ -38,7 +39,8 @@ class Turn:
     async def take(self) -> None:
         """Join the queue, and return at the front of it."""
         checkout, env = self._checkout, self._checkout.env
-        await checkout.commit(Request(Writes([self.ticket], [b"null"])))
+        with as_errand():
+            await checkout.commit(Request(Writes([self.ticket], [b"null"])))
         first, first_since = b"", env.now()
         while True:
             tickets = await checkout.read(self._tickets, None)
@@ -64,7 +66,8 @@ class Turn:
             await self._remove([self.ticket], timeout_s=_LONGEST_TURN_S)
 
     async def _remove(self, tickets: list[bytes], timeout_s: float | None = None) -> None:
-        await self._checkout.commit(Request(Writes(tickets, [None] * len(tickets))), timeout_s=timeout_s)
+        with as_errand():
+            await self._checkout.commit(Request(Writes(tickets, [None] * len(tickets))), timeout_s=timeout_s)
 
     def _tickets(self, view: View) -> list[bytes]:
         return [row[0] for row in sorted(view.scan(self._queue, prefix_end(self._queue)), key=lambda row: row[2])]

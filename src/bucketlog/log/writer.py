@@ -56,9 +56,6 @@ class Writer:
     def is_combining(self) -> bool:
         return self._combiner is not None
 
-    def unsettled_ids(self) -> list[bytes]:
-        return [write.id for write in self._pending.waiting() if write.may_land]
-
     def add(self, write: Write) -> None:
         self._pending.add(write)
         self._work.notify()
@@ -232,7 +229,7 @@ class Writer:
             if request and is_current and not write.may_land and request.has_preconditions():
                 view = self._local.view()
                 if view.position == at and (refusal := Judge(view, at).refusal(request)):
-                    write.result.set_result(Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1]))
+                    write.decide(Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1]))
         return [write for write in writes if not write.result.done()]
 
     async def _resign(self) -> None:

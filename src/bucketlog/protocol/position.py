@@ -4,6 +4,9 @@ from hashlib import sha256
 
 from msgspec import Struct
 
+# A recovery skips at least this many rounds and commits, so that numbers which were lost are never given again.
+RECOVERY_GAP = 1_000_000_000
+
 
 class Position(Struct, frozen=True, array_like=True, gc=False):
     store_id: bytes

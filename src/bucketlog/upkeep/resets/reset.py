@@ -21,7 +21,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.view import Tables
 from bucketlog.log.checkout import Checkout
-from bucketlog.log.pending import Fence, in_doubt
+from bucketlog.log.pending import Fence
 from bucketlog.log.progress import Progress
 from bucketlog.log.remote import logger
 from bucketlog.protocol.frames import Decision, Draft, Frame, Note, Verdict
@@ -29,8 +29,9 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage, SnapshotRef
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import new_id, window_of
+from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import SYSTEM, Changes, Entry, digest_bytes, record_hash, show_key, version_of
+from bucketlog.protocol.write_state import WriteState
 from bucketlog.upkeep.folding import stoppably
 from bucketlog.upkeep.history.reading import changes_in
 from bucketlog.upkeep.uploads import Uploaded, Uploader
@@ -105,28 +106,35 @@ class Reset:
         self._note = Note(checkout.env.author(), message)
         self._fences = fences
         self._uploader = Uploader(checkout.remote, progress, uploaded_keys)
-        self._id = b""
-        self._exposed_through = 0  # the last round that a swap already sent could make
+        self._write = WriteState()
 
     async def commit(self, records: Replacement, lenders: Sequence[SnapshotRef] = ()) -> Decision:
         """Saved once, or it raises. `lenders` are older snapshots that may hold some of the parts."""
-        try:
-            decision = await self._land(records, lenders)
-        except Error:
-            if self._exposed_through <= records.at.round:
-                raise
+        checkout, write = self._checkout, self._write
+        await checkout.settle_doubts()
+        with checkout.tracking(write):
             try:
-                settled = await self._checkout.outcome(self._id)
-            except Error as error:  # a full disk, say, which alone would pass for "nothing was written"
-                raise in_doubt(self._id, error) from error
-            if settled is None or settled.verdict is not Verdict.COMMITTED:
-                raise
-            decision = settled
-        try:
-            await self._checkout.sync()  # while the parts are still here to be adopted
-        except Error as error:
-            logger.warning("commit %d is saved, but this checkout has not reached it yet: %s", decision.commit, error)
+                decision = await self._land(records, lenders)
+            except Error as error:
+                decision = await self._withdraw(error)
+            try:
+                await checkout.sync()  # while the parts are still here to be adopted
+            except Error as error:
+                logger.warning("commit %d is saved, but this checkout has not reached it: %s", decision.commit, error)
         return decision
+
+    async def _withdraw(self, reason: Error) -> Decision:
+        """The decision, if a swap that was already sent has saved it after all."""
+        write = self._write
+        write.withdraw(reason)
+        if write.may_land:
+            try:
+                write.decide(await self._checkout.outcome(write.id))
+            except Error as error:  # a full disk, say, which alone would pass for "nothing was written"
+                write.give_up(error)
+        if write.decision and write.decision.verdict is Verdict.COMMITTED:
+            return write.decision
+        raise write.error or reason
 
     async def _land(self, records: Replacement, lenders: Sequence[SnapshotRef]) -> Decision:
         checkout, uploaded, refolds, failures = self._checkout, None, 0, 0
@@ -149,12 +157,15 @@ class Reset:
             elif checkout.replica.head is head and checkout.local.view().position == head.position:
                 self._check_fences()
                 proposed = self._next_head(head, records, uploaded)
-                exposed_before, self._exposed_through = self._exposed_through, proposed.position.round
+                undo = self._write.note_sent(proposed.position.round)
                 reply = await checkout.replica.swap(proposed, etag, {})
                 if isinstance(reply, Stored):
-                    return _decision(proposed.frames[-1], self._id)
+                    frame = proposed.frames[-1]
+                    decision = Decision(self._write.id, Verdict.COMMITTED, frame.commit, frame.lineage, frame.round)
+                    self._write.decide(decision)
+                    return decision
                 if reply.hint is Hint.UNSENT:
-                    self._exposed_through = exposed_before
+                    undo()
                 if reply.hint is Hint.RACED:
                     failed_until, failures = self._env.now() + checkout.timeout_s, 0
                 else:
@@ -173,12 +184,12 @@ class Reset:
                         raise HistoryGone
                     changes = Changes()
                     for frame in frames:
-                        if self._id and (decision := frame.decision_on(self._id)):
+                        self._write.read(frame)
+                        if decision := self._write.decision:
                             if decision.verdict is Verdict.COMMITTED:
                                 return decision
                             raise Unavailable("The write was cancelled, so nothing was written.")
                         if frame.is_reset:
-                            records.at = frame.position(checkout.store_id)  # no swap of ours can land after it
                             raise Overtaken("Another import or rewind came first, so nothing was written. Try again.")
                         more = await changes_in(checkout, frame)
                         changes.extend(more.keys, more.values, more.versions)
@@ -200,22 +211,17 @@ class Reset:
 
     def _next_head(self, head: Head, records: Replacement, uploaded: Uploaded) -> Head:
         at, index = head.position, head.index
-        if not self._id or at.round + 1 not in window_of(self._id):  # the log has shown that the old id is dead
-            self._id = new_id(at.round, self._env.tuning.window_rounds, self._env.random)
+        self._write.prepare(at, partial(new_id, at.round, self._env.tuning.window_rounds, self._env.random))
         lineage, commit = at.lineage, at.commit + 1
         if records.went_back_to is not None:
             lineage = self._env.random.randbytes(8)
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
-        frame = reset_frame(at, draft, self._id, self._note, uploaded, self._checkout.remote.time())
+        frame = reset_frame(at, draft, self._write.id, self._note, uploaded, self._checkout.remote.time())
         index = replace(index, snapshots=[*index.snapshots, uploaded.edit(at, index, frame.time, commit).snapshot])
         return head.then(frame, index, head.traffic, self._env.tuning)
 
 
 def _hash(key: bytes, value: bytes | None, version: int) -> int:
     return 0 if value is None else record_hash(key, value, version)
-
-
-def _decision(frame: Frame, id: bytes) -> Decision:
-    return Decision(id, Verdict.COMMITTED, frame.commit, frame.lineage, frame.round)
