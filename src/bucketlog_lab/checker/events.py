@@ -36,7 +36,7 @@ class Sent(_Event):
     expect: dict[str, int] = {}
     seen: list[Seen] = []  # what a transaction read
     lease: str = ""
-    generation: int = 0  # the grant that fences it
+    generation: int = 0  # the grant that fences it; for a job, the one that its attempt started under
     rewinds_to: int | None = None
     job: str = ""  # it is this job's result, which no reply need follow
 
@@ -86,6 +86,7 @@ class Logged(_Event):
     commit: int
     lineage: str = ""
     message: str = ""
+    author: str = ""
     put: dict[str, Any] | None = None  # None if its changes were not recorded
     delete: list[str] = []
     granted: list[str] = []  # leases, if known

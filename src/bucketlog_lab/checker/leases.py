@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
-from bucketlog_lab.checker.events import Held, JobEnded, Leapt, Started
+from bucketlog_lab.checker.events import Held, JobEnded, Leapt, Sent, Started
 from bucketlog_lab.checker.history import History
 
 
@@ -21,7 +21,7 @@ def check_leases(history: History) -> None:
     for commit, entry in history.log.items():
         for lease in entry.closed:
             turns[lease].add(commit)
-    _check_fences(history, {lease: sorted(commits) for lease, commits in turns.items()})
+    _check_fences(history, starts, {lease: sorted(commits) for lease, commits in turns.items()})
     _check_holders(history, starts, grants)
     _check_jobs(history)
 
@@ -31,15 +31,30 @@ def _next(commits: list[int], after: int) -> int | None:
     return commits[place] if place < len(commits) else None
 
 
-def _check_fences(history: History, turns: dict[str, list[int]]) -> None:
+def _check_fences(history: History, starts: dict[tuple[str, int], Started], turns: dict[str, list[int]]) -> None:
     for commit, sent in history.write_at.items():
         if sent.lease:
-            ends = _next(turns.get(sent.lease, []), sent.generation), _next(history.recoveries, sent.generation)
+            generation, lease_turns = sent.generation, turns.get(sent.lease, [])
+            for turn in lease_turns:
+                if sent.generation < turn < commit and not history.is_lost(turn):
+                    if _resumes(history, starts, sent, turn):
+                        generation = turn
+                    elif (sent.lease, turn) in starts or sent.lease in history.log[turn].granted:
+                        break
+            ends = _next(lease_turns, generation), _next(history.recoveries, generation)
             closed = min((end for end in ends if end is not None), default=commit)
             if not sent.generation < commit <= closed:
                 history.fail(
                     "write after its grant closed", f"{sent} is commit {commit}, but {closed} closed the grant"
                 )
+
+
+def _resumes(history: History, starts: dict[tuple[str, int], Started], sent: Sent, turn: int) -> bool:
+    """Whether that commit gave a job's runner a new grant for the attempt that it had started, with no new start."""
+    started, first, later = starts.get((sent.lease, sent.generation)), *map(history.log.get, (sent.generation, turn))
+    if not (started and started.job and first and later) or history.is_lost(sent.generation):
+        return False
+    return sent.lease in later.granted and later.author == first.author and (sent.lease, turn) not in starts
 
 
 def _check_holders(history: History, starts: dict[tuple[str, int], Started], grants: dict[str, list[int]]) -> None:

@@ -184,6 +184,7 @@ class Recorder:
                     commit=commit.commit,
                     lineage=commit.lineage,
                     message=commit.message,
+                    author=commit.author,
                     put=None if commit.is_partial else {each.key: each.value for each in changes if not each.deleted},
                     delete=[change.key for change in changes if change.deleted],
                     granted=[change.key.removeprefix(_GRANTS) for change in leases if not change.deleted],

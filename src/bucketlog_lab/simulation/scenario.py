@@ -158,8 +158,20 @@ async def _audit(client: Client) -> None:
     for job in jobs:
         allowed = 0 if job.id in client.stage.retried_jobs else holding.ATTEMPTS.get(job.name, 0)
         client.record(JobEnded, job=job.id, state=job.state, attempts_allowed=allowed)
-    await client.read_log()
+    await _read_log(client)
     await _read_everything(client)
+
+
+async def _read_log(client: Client) -> None:
+    """Collection goes on meanwhile, and may overtake the reader."""
+    while True:
+        before = await checkout_of(client.db).head()
+        try:
+            await client.read_log()
+            return
+        except HistoryGone:
+            if (await checkout_of(client.db).head()).index.snapshots[0] == before.index.snapshots[0]:
+                raise
 
 
 @contextmanager

@@ -113,6 +113,7 @@ class Witness:
                 commit=commit,
                 lineage=frame.lineage.hex(),
                 message=note.message,
+                author=note.author,
                 put={key: json.loads(value) for key, value in records.items() if value is not None},
                 delete=[key for key, value in records.items() if value is None],
                 granted=[name for name, value in leases.items() if value is not None],
