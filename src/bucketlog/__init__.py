@@ -29,6 +29,7 @@ from bucketlog.errors import (
     Unavailable,
 )
 from bucketlog.log.doubts import write_ids
+from bucketlog.protocol.numbers import ExactFloat
 from bucketlog.upkeep.events import Change, Commit, LineageChanged
 from bucketlog.upkeep.reports import Collection, Recovery, Snapshot, Verification
 
@@ -65,6 +66,7 @@ __all__ = [
     "DiskError",
     "Diverged",
     "Error",
+    "ExactFloat",
     "Exported",
     "HistoryGone",
     "Imported",

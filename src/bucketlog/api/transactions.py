@@ -1,6 +1,7 @@
 """A transaction reads one commit, and saves its writes only if all that it read is unchanged."""
 
 from collections.abc import Iterator
+from decimal import Decimal
 from itertools import islice
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +11,7 @@ from bucketlog.errors import Conflict
 from bucketlog.log.checkout import Checkout
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value
+from bucketlog.protocol.numbers import add_numbers
 from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import Writes
 
@@ -68,13 +70,13 @@ class Transaction:
     def delete(self, key: str) -> None:
         self._writes[encode_key(key)] = None
 
-    def add(self, key: str, amount: float) -> None:
-        """Add to a number; an absent key counts as 0."""
-        documents.build_request(add={key: amount})
-        record = self.get(key)
-        if record.exists and type(record.value) not in (int, float):
+    def add(self, key: str, amount: float | Decimal) -> None:
+        """Add to a number, exactly; an absent key counts as 0."""
+        encoded, record = documents.encode_amount(key, amount), self.get(key)
+        total = add_numbers(encode_value(record.value, key) if record.exists else b"0", encoded)
+        if total is None:
             raise Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
-        self.put(key, (record.value or 0) + amount)
+        self._writes[encode_key(key)] = total
 
     def submit(self, name: str, id: str | None = None, args: Any = None, **options: Any) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""

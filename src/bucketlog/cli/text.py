@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-import msgspec
+from bucketlog.protocol.json_text import encode_decoded
 
 # What can move a terminal's cursor, break a line or reorder it. JSON escapes only the first range by itself.
 _UNSAFE = r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]"
@@ -30,7 +30,7 @@ def safe_json(data: bytes) -> bytes:
 
 
 def to_json(document: Any) -> bytes:
-    return safe_json(msgspec.json.encode(document))
+    return safe_json(encode_decoded(document))
 
 
 def need_no_escapes(keys: list[bytes]) -> bool:

@@ -1,12 +1,14 @@
 """Users' keys, values and commits: their limits, and their form in the log."""
 
-import json
 from collections.abc import Iterable, Mapping
+from decimal import Decimal
 from typing import Any, Final, TypeGuard
 
 import msgspec
 
 from bucketlog.errors import InvalidInput
+from bucketlog.protocol.json_text import RepeatedField, decode_input, encode_input
+from bucketlog.protocol.json_text import decode_value as decode_value
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_NUMBER_BYTES, SYSTEM, Writes, prefix_end
 
@@ -17,9 +19,6 @@ MAX_COMMIT_RECORDS: Final = 1_000_000
 MAX_COMMIT_BYTES: Final = 128 << 20
 MAX_MESSAGE_BYTES: Final = 4096
 MAX_VERSION: Final = 2**63 - 1
-
-_to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
-decode_value = msgspec.json.Decoder().decode
 
 
 def encode_text(text: object, what: str, max_bytes: int = MAX_KEY_BYTES) -> bytes:
@@ -50,9 +49,9 @@ def key_range(prefix: str = "", start: str | None = None, end: str | None = None
 def encode_value(value: object, of: str) -> bytes:
     """Compact JSON. `of` names the value in messages."""
     try:
-        encoded = _to_json(value).encode()
+        encoded = encode_input(value)
     except RecursionError:
-        raise _too_deep(of) from None
+        raise _too_deep(f"The value of {of!r}") from None
     except (TypeError, ValueError) as error:
         raise InvalidInput(f"The value of {of!r} is not a JSON document: {error}.") from None
     return require_value_limits(value, encoded, of)
@@ -62,7 +61,7 @@ def require_value_limits(value: object, encoded: bytes, of: str) -> bytes:
     if len(encoded) > MAX_VALUE_BYTES:
         raise InvalidInput(f"The value of {of!r} has {len(encoded):,} bytes; the limit is {MAX_VALUE_BYTES:,}.")
     if len(encoded) > 2 * MAX_NESTING and _is_too_deep(value, encoded):
-        raise _too_deep(of)
+        raise _too_deep(f"The value of {of!r}")
     if len(encoded) > MAX_NUMBER_BYTES:
         try:
             decode_value(encoded)
@@ -73,7 +72,9 @@ def require_value_limits(value: object, encoded: bytes, of: str) -> bytes:
 
 def parse_json(text: str | bytes, what: str) -> Any:
     try:
-        return decode_value(text)
+        return decode_input(text.encode() if isinstance(text, str) else text)
+    except RepeatedField as error:
+        raise InvalidInput(f"{what} repeats a field: {error.name[:80]!r}. Give each once in its object.") from None
     except RecursionError:
         raise _too_deep(what) from None
     except ValueError as error:
@@ -84,7 +85,7 @@ def build_request(
     put: Mapping[str, object] | None = None,
     delete: Iterable[str] | None = None,
     expect: Mapping[str, int] | None = None,
-    add: Mapping[str, float] | None = None,
+    add: Mapping[str, float | Decimal] | None = None,
     message: str = "",
 ) -> Request:
     put, expect, add = _mapping(put, "put"), _mapping(expect, "expect"), _mapping(add, "add")
@@ -100,7 +101,7 @@ def build_request(
             break
     writes.keys += deleted
     writes.values += [None] * len(deleted)
-    adds = [(encode_key(key), _encode_amount(key, amount)) for key, amount in add.items()]
+    adds = [(encode_key(key), encode_amount(key, amount)) for key, amount in add.items()]
     if adds or (put and deleted):
         _require_distinct(writes.keys + [key for key, _ in adds])
     require_message(message)
@@ -112,11 +113,7 @@ def build_request(
 
 def parse_transaction(text: str | bytes, what: str = "The transaction") -> dict[str, Any]:
     """A `txn` document, as keyword arguments for `commit`."""
-    document = require_transaction(parse_json(text, what))
-    # A JSON parser keeps the last of a repeated field, which would silently drop writes or preconditions.
-    if len(json.loads(text, object_pairs_hook=list, parse_int=str)) != len(document):
-        raise InvalidInput(f"{what} repeats a field. Give each once, as in one `put` with all its keys.")
-    return document
+    return require_transaction(parse_json(text, what))
 
 
 def require_transaction(document: object) -> dict[str, Any]:
@@ -163,8 +160,8 @@ def _mapping(argument: object, name: str) -> Mapping[str, Any]:
     return argument or {}
 
 
-def _encode_amount(key: str, amount: object) -> bytes:
-    if not is_number(amount):
+def encode_amount(key: str, amount: object) -> bytes:
+    if not (is_number(amount) or isinstance(amount, Decimal)):
         raise InvalidInput(f"Only a number can be added to {key!r}, not {type(amount).__name__}.")
     return encode_value(amount, key)
 
@@ -189,5 +186,5 @@ def _is_too_deep(value: object, encoded: bytes) -> bool:
     return True
 
 
-def _too_deep(of: str) -> InvalidInput:
-    return InvalidInput(f"The value of {of!r} is nested more than {MAX_NESTING} levels deep, which is the limit.")
+def _too_deep(what: str) -> InvalidInput:
+    return InvalidInput(f"{what} is nested more than {MAX_NESTING} levels deep, which is the limit.")

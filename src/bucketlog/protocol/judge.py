@@ -1,15 +1,15 @@
 """Turns proposals into one round, judging each at its own place in the order."""
 
-import json
 from collections.abc import Iterable, Mapping
 from itertools import repeat
 
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
+from bucketlog.protocol.numbers import add_numbers
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, window_of
-from bucketlog.protocol.records import MAX_NUMBER_BYTES, Entry, State, Writes, digest_bytes, record_hash
+from bucketlog.protocol.records import Entry, State, Writes, digest_bytes, record_hash
 
 Refusal = tuple[Verdict, bytes | None]
 
@@ -102,7 +102,7 @@ class Judge:
         keys, values = list(request.writes.keys), list(request.writes.values)
         for key, amount in request.adds:
             entry = self._get(key)
-            total = _add(entry[0] if entry else b"0", amount)
+            total = add_numbers(entry[0] if entry else b"0", amount)
             if total is None:
                 draft.decide(proposal.id, Verdict.NOT_A_NUMBER, Note(key=key))
                 return
@@ -146,15 +146,3 @@ class Judge:
                     return False
                 count += 1
         return count == check.count
-
-
-def _add(value: bytes, amount: bytes) -> bytes | None:
-    """The sum as JSON, or None unless both are numbers and so is the sum."""
-    try:
-        left, right = json.loads(value), json.loads(amount)
-        if type(left) not in (int, float) or type(right) not in (int, float):
-            return None
-        total = json.dumps(left + right, allow_nan=False).encode()
-        return total if len(total) <= MAX_NUMBER_BYTES else None
-    except (ValueError, OverflowError):
-        return None

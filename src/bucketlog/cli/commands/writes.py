@@ -3,8 +3,6 @@
 import codecs
 import os
 
-from msgspec.structs import asdict
-
 from bucketlog.api.results import Saved
 from bucketlog.api.transactions import Transaction
 from bucketlog.cli import text
@@ -54,10 +52,11 @@ async def _delete_prefix(session: Session, prefix: str) -> None:
 
     async with session.open_to_write() as db:
         saved = await db.transact(delete_all, message=session.args.message)
-        summary = f"Deleted {text.counted(deleted, 'record')} in commit {saved.commit}."
+        commit = saved.commit or saved.read_at
+        summary = f"Deleted {text.counted(deleted, 'record')} in commit {commit}."
         if not deleted:
-            summary = f"No key starts with {prefix!r} at commit {saved.commit}, so nothing was deleted."
-        session.console.done(asdict(saved) | {"deleted": deleted}, summary)
+            summary = f"No key starts with {prefix!r} at commit {commit}, so nothing was deleted."
+        session.console.done({"commit": commit, "lineage": saved.lineage, "deleted": deleted}, summary)
 
 
 async def txn(session: Session) -> None:
@@ -89,8 +88,9 @@ def _read_input(session: Session, what: str) -> str:
         data = stream.read(_MAX_INPUT_BYTES + 1)
     if len(data) > _MAX_INPUT_BYTES:
         raise InvalidInput(f"Standard input has more than {_MAX_INPUT_BYTES >> 20} MiB. Use `bucketlog import`.")
-    if not data and not getattr(session.args, "string", False):
-        raise InvalidInput(f"Standard input is empty, and should hold {what}. Nothing was written.")
+    if not data:  # more often a failed command before the pipe than a wish
+        advice = " To store empty text, give '' in place of -." if getattr(session.args, "string", False) else ""
+        raise InvalidInput(f"Standard input is empty, and should hold {what}. Nothing was written.{advice}")
     return _as_text(data.removeprefix(codecs.BOM_UTF8))
 
 

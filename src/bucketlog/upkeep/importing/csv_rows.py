@@ -12,7 +12,9 @@ from typing import Any, Final
 from msgspec import Struct, json
 
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.documents import MAX_VALUE_BYTES, decode_value, encode_key, require_value_limits
+from bucketlog.protocol.documents import MAX_VALUE_BYTES, encode_key, require_value_limits
+from bucketlog.protocol.json_text import decode_input, encode_decoded
+from bucketlog.protocol.numbers import read_fraction
 from bucketlog.upkeep.importing.json_lines import Pairs
 from bucketlog.upkeep.importing.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
 
@@ -31,9 +33,9 @@ def _integer(cell: str) -> int:
 
 
 def _float(cell: str) -> float:
-    if not _DECIMAL.fullmatch(cell) or abs(number := float(cell)) == float("inf"):
+    if not _DECIMAL.fullmatch(cell):
         raise ValueError
-    return number
+    return read_fraction(cell)
 
 
 def _number(cell: str) -> float:
@@ -50,7 +52,7 @@ TYPES: Final[dict[str, tuple[Callable[[str], Any], str]]] = {
     "float": (_float, "a number such as -1234.5"),
     "number": (_number, "a number such as -1234.5"),
     "bool": (_boolean, "true, false, yes, no, 1 or 0"),
-    "json": (decode_value, "a JSON document"),
+    "json": (lambda cell: decode_input(cell.encode()), "a JSON document with no field repeated"),
 }
 
 
@@ -101,7 +103,7 @@ class CsvRows(Struct, frozen=True, tag=True):
                 keys.append(encode_key(key))
                 for column, type in self.types.items():
                     row[column] = _convert(row[column].strip(), column, type)
-                values.append(require_value_limits(row, json.encode(row), key))
+                values.append(require_value_limits(row, encode_decoded(row), key))
             except InvalidInput as error:
                 raise BadLine(line, error) from None
             if len(keys) == _BATCH_ROWS:

@@ -1,0 +1,99 @@
+"""Users' JSON to and from Python, with no digit or field lost on the way.
+
+Each function takes the libraries' fast path, checks that it lost nothing, and only otherwise takes a careful one.
+"""
+
+import json
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+from decimal import Decimal
+from typing import Any
+
+import msgspec
+
+from bucketlog.protocol.numbers import ExactFloat, decode_exactly, read_fraction
+
+_to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
+_decode_roughly = msgspec.json.Decoder().decode
+
+
+class RepeatedField(ValueError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"an object has the field {name[:80]!r} twice")
+        self.name = name
+
+
+def _spell(number: object) -> msgspec.Raw:
+    if not isinstance(number, ExactFloat):
+        raise TypeError(f"{type(number).__name__} has no form in JSON")
+    return msgspec.Raw(repr(number))
+
+
+encode_decoded = msgspec.json.Encoder(enc_hook=_spell).encode  # for what has been decoded, and structs that hold it
+
+
+def decode_value(stored: bytes) -> Any:
+    value = _decode_roughly(stored)
+    if encode_decoded(value) == stored:  # far cheaper than looking at each number
+        return value
+    try:
+        return decode_exactly(stored)
+    except msgspec.ValidationError:  # an exponent of 19 digits, which no arithmetic can tell from 0
+        return value
+
+
+def decode_input(text: bytes) -> Any:
+    """Raises `ValueError` unless every reader could decode it whole."""
+    value = decode_exactly(text)
+    _require_every_field(text, value)
+    return value
+
+
+def check_input(text: bytes) -> None:
+    """Like `decode_input`, but quicker, for text that is stored as it is."""
+    _require_every_field(text, _decode_roughly(text))
+
+
+def encode_input(value: object) -> bytes:
+    """Compact. Raises `TypeError` or `ValueError` for what JSON cannot say."""
+    with suppress(TypeError, msgspec.ValidationError):
+        encoded = _to_json(value).encode()
+        if _decode_roughly(encoded) == value:
+            return encoded
+    return _written_out(value).encode()
+
+
+def _written_out(value: object) -> str:
+    if isinstance(value, dict):
+        names = [name if isinstance(name, str) else _name_of(name) for name in value]
+        _require_distinct(names)
+        fields = map("{}:{}".format, map(_to_json, names), map(_written_out, value.values()))
+        return "{" + ",".join(fields) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ",".join(map(_written_out, value)) + "]"
+    if isinstance(value, Decimal | ExactFloat):
+        if not (value if isinstance(value, Decimal) else value.decimal).is_finite():
+            raise ValueError("JSON has no NaN or Infinity")
+        if not (text := str(value)).lstrip("-").isdigit():
+            read_fraction(text)
+        return text
+    return _to_json(value)
+
+
+def _name_of(key: object) -> str:
+    if not isinstance(key, int | float | None):
+        raise TypeError(f"keys must be str, int, float, bool or None, not {type(key).__name__}")
+    return _written_out(key)
+
+
+def _require_every_field(text: bytes, decoded: object) -> None:
+    """A parser keeps the last of a repeated field. Each field has a colon, so a lost one shows in their count."""
+    if encode_decoded(decoded).count(b":") != text.count(b":") or b"\\u003a" in text or b"\\u003A" in text:
+        json.loads(text, object_pairs_hook=lambda fields: _require_distinct(name for name, _ in fields), parse_int=str)
+
+
+def _require_distinct(names: Iterable[str]) -> None:
+    for name, times in Counter(names).items():
+        if times > 1:
+            raise RepeatedField(name)
