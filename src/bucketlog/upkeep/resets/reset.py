@@ -8,7 +8,9 @@ import asyncio
 import threading
 from collections.abc import Sequence
 from contextlib import aclosing
+from copy import copy
 from functools import partial
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -30,7 +32,17 @@ from bucketlog.protocol.index import Lineage, SnapshotRef
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import new_id
-from bucketlog.protocol.records import SYSTEM, Changes, Entry, digest_bytes, record_hash, show_key, version_of
+from bucketlog.protocol.records import (
+    SYSTEM,
+    Changes,
+    Entry,
+    State,
+    Writes,
+    digest_bytes,
+    record_hash,
+    show_key,
+    version_of,
+)
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.upkeep.folding import stoppably
 from bucketlog.upkeep.history.reading import changes_in
@@ -45,10 +57,28 @@ class Overtaken(Unavailable):
     """The parts can no longer be brought up to date, and must be built again."""
 
 
+class Dependents(Protocol):
+    """System records that must end with the users' records that a rewind undoes."""
+
+    def note(self, undone: Changes) -> None:
+        """Takes the changes of whole commits."""
+
+    def endings(self, state: State) -> Writes:
+        """What to write in the rewind's own commit."""
+
+
 class Replacement:
     """The records that a reset will commit: `parts`, under the changes made since they were built."""
 
-    def __init__(self, parts: Sequence[Table], at: Position, *, went_back_to: int | None = None) -> None:
+    def __init__(
+        self,
+        parts: Sequence[Table],
+        at: Position,
+        *,
+        went_back_to: int | None = None,
+        dependents: Dependents | None = None,
+    ) -> None:
+        self.dependents = dependents
         self.parts = parts
         self.at = at
         self.went_back_to = went_back_to  # set for a rewind, which only leases and jobs cross
@@ -58,6 +88,8 @@ class Replacement:
 
     def carry(self, changes: Changes) -> None:
         tables, blocks = Tables(self.parts), {}  # type: ignore[var-annotated]
+        if self.dependents:
+            self.dependents.note(changes)
         if self.went_back_to is not None:
             changes = select(changes, [key >= SYSTEM for key in changes.keys])
         changes = newest_by_key(changes)
@@ -68,6 +100,13 @@ class Replacement:
             self._moved += _hash(key, value, version) - (_hash(key, *old) if old else 0)
             self.carried_bytes += 0 if key in self._carried else len(key) + len(value or b"")
             self._carried[key] = value, version
+
+    def with_writes(self, writes: Writes, commit: int) -> "Replacement":
+        """A copy that also has these writes of the reset's own."""
+        records = copy(self)
+        records._carried = dict(self._carried)
+        records.carry(Changes(writes.keys, writes.values, [commit] * len(writes.keys)))
+        return records
 
     def carried(self) -> Changes:
         entries = self._carried.values()
@@ -217,6 +256,8 @@ class Reset:
             lineage = self._env.random.randbytes(8)
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
+        if records.dependents:
+            records = records.with_writes(records.dependents.endings(self._checkout.local.view()), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
         frame = reset_frame(at, draft, self._write.id, self._note, uploaded, self._checkout.remote.time())
         index = replace(index, snapshots=[*index.snapshots, uploaded.edit(at, index, frame.time, commit).snapshot])

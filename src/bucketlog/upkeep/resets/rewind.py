@@ -1,29 +1,34 @@
-"""Takes the users' records back to an earlier commit, as a new lineage. Leases and jobs stay as they are."""
+"""Takes the users' records back to an earlier commit, as a new lineage. Leases and jobs are not taken back."""
 
 import threading
 from collections.abc import Sequence
+from contextlib import aclosing
 from functools import partial
 
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import View
+from bucketlog.local.merge import select
 from bucketlog.local.stopping import until
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.pending import Fence
+from bucketlog.log.rounds import read_rounds
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
 from bucketlog.upkeep.folding import current, stoppably
 from bucketlog.upkeep.history.past import parts_at, snapshot_for
-from bucketlog.upkeep.history.reading import replanning
-from bucketlog.upkeep.resets.reset import Overtaken, Replacement, Reset
+from bucketlog.upkeep.history.reading import changes_in, replanning, round_before
+from bucketlog.upkeep.resets.reset import Dependents, Overtaken, Replacement, Reset
 
 _TRIES = 4
 
 
-async def rewind(checkout: Checkout, to: int, message: str, fences: Sequence[Fence]) -> Decision:
+async def rewind(
+    checkout: Checkout, to: int, message: str, fences: Sequence[Fence], dependents: Dependents | None = None
+) -> Decision:
     async def users_parts(head: Head) -> tuple[list[Table], SnapshotRef]:
         parts = await parts_at(checkout, head, to)
         return [part for part in parts if part.ref.first < SYSTEM], snapshot_for(head, to)
@@ -34,13 +39,24 @@ async def rewind(checkout: Checkout, to: int, message: str, fences: Sequence[Fen
         _, view = await current(checkout)
         try:
             system = await stoppably(checkout, partial(_system_parts, checkout, view))
-            records = Replacement([*users, *system], view.position, went_back_to=to)
+            if dependents:
+                await replanning(checkout, partial(_note_undone, checkout, dependents, to))
+            records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
             return await Reset(checkout, message, fences, None).commit(records, [lender])
         except (Overtaken, Corrupt) as error:
             if isinstance(error, Corrupt):
                 checkout.note_damage(error)
             if (tries := tries + 1) == _TRIES:
                 raise
+
+
+async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:
+    async with aclosing(read_rounds(checkout.remote, head, round_before(head, to + 1))) as batches:
+        async for frames in batches:
+            for frame in frames:
+                if frame.may_change_system:
+                    changes = await changes_in(checkout, frame)
+                    dependents.note(select(changes, [commit > to for commit in changes.versions]))
 
 
 def _system_parts(checkout: Checkout, view: View, stop: threading.Event) -> list[Table]:
