@@ -182,7 +182,7 @@ async def test_fourteen_days_of_history_can_be_read_after_collection():
     with World(tuning=ON_REQUEST) as world:
         a, commits = await world.start("a", follow=False), []
         for day in range(30):
-            world.bucket.clock_error_s = day * DAY_S
+            world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S
             await a.db.sync()
             commits.append((await a.db.put("day", day)).commit)
             await fill(a.db, 8)

@@ -10,6 +10,7 @@ from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, Pa
 from bucketlog.bucket.retry import DENIALS_TO_BELIEVE, backoff_s
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.log.timekeeping import Timekeeper
 
 T = TypeVar("T")
 
@@ -54,6 +55,7 @@ class Remote:
     def __init__(self, bucket: Bucket, env: Environment, patience_s: float) -> None:
         self.bucket = bucket
         self.env = env
+        self.clock = Timekeeper(bucket, env)
         self.patience_s = patience_s  # how long one object may keep failing
         self.progress = 0  # grows with each new object read: a catch-up is not given up while it does
         self._read_keys: set[str] = set()
@@ -63,8 +65,8 @@ class Remote:
         self.last_failure: Unknown | None = None
 
     def time(self) -> float:
-        """The bucket's clock; this machine's until the first reply."""
-        return self.bucket.time() or self.env.wall_time()
+        """The best guess at the bucket's clock. What starts, expires or is deleted by it asks `clock` for a bound."""
+        return self.clock.time()
 
     def fine_time(self) -> float:
         """`time` can lag by a second. This machine's clock fills that in when it agrees so far."""
@@ -76,6 +78,8 @@ class Remote:
         began_at = self.env.now()
         reply = await request(min(_LONGEST_TIMEOUT_S, max(least_timeout_s, 3 * self.latency_s)))
         self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
+        if not isinstance(reply, Unknown):
+            self.clock.note_reply()
         return reply
 
     def note_failure(self, what: str, failure: Unknown) -> None:

@@ -30,7 +30,7 @@ class Front(Struct, frozen=True, array_like=True, gc=False):
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
-        return self.traffic.crowd >= tuning.upkeep_crowd and now - self.position.time < tuning.inline_recent_s
+        return self.traffic.crowd >= tuning.upkeep_crowd and abs(now - self.position.time) < tuning.inline_recent_s
 
 
 class Head(Struct, frozen=True):

@@ -3,9 +3,10 @@
 import enum
 
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.timekeeping import Timekeeper
 from bucketlog.protocol.head import Head
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.maintenance.retention import unwanted_snapshots
+from bucketlog.upkeep.maintenance.retention import time_to_age_by, unwanted_snapshots
 from bucketlog.upkeep.maintenance.tiers import plan_merges
 
 _OVERDUE = 4  # times what makes a chore due
@@ -18,15 +19,18 @@ class Chore(enum.StrEnum):
     COLLECT = "collect"
 
 
-def due_chores(head: Head, now: float, tuning: Tuning, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
+def due_chores(
+    head: Head, clock: Timekeeper, tuning: Tuning, *, is_sealer: bool, only_overdue: bool = False
+) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
+    now = clock.time()
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning))
     merge_factor = 1 if is_sealer else _OVERDUE if only_overdue else 2
     only_overdue = only_overdue or head.front().is_crowded(now, tuning)
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
         Chore.SNAPSHOT: _is_snapshot_due(head, now, tuning, only_overdue),
-        Chore.COLLECT: _is_collection_due(head, now, tuning, _OVERDUE if only_overdue else 1),
+        Chore.COLLECT: _is_collection_due(head, clock, tuning, _OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]
 
@@ -44,8 +48,8 @@ def is_overdue(checkout: Checkout) -> bool:
 
 
 def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool = False) -> list[Chore]:
-    now, tuning = checkout.remote.time(), checkout.env.tuning
-    chores = due_chores(head, now, tuning, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
+    clock, tuning = checkout.remote.clock, checkout.env.tuning
+    chores = due_chores(head, clock, tuning, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
     # Every writer waits on a combiner, so it leaves slow work to others.
     return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.writer.is_combining]
 
@@ -55,16 +59,16 @@ def _is_snapshot_due(head: Head, now: float, tuning: Tuning, only_overdue: bool)
     if newest.commit == head.position.commit:
         return False
     due_bytes = max(tuning.snapshot_least_bytes, newest.size * tuning.snapshot_share)
-    if now - newest.time < tuning.snapshot_every_s:
+    if abs(now - newest.time) < tuning.snapshot_every_s:
         due_bytes *= _HASTY_SNAPSHOT
     if only_overdue:  # the larger the store, the longer its snapshot holds up whoever takes it
         due_bytes = max(due_bytes, tuning.snapshot_least_bytes * _OVERDUE, newest.size / _OVERDUE)
     return head.replay_bytes() >= due_bytes
 
 
-def _is_collection_due(head: Head, now: float, tuning: Tuning, factor: int) -> bool:
-    index = head.index
+def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:
+    index, now = head.index, clock.time()
     last = index.collected or index.snapshots[0].position
     has_grown = head.position.log_bytes - last.log_bytes >= tuning.collect_least_bytes
-    is_time = has_grown and now - last.time >= tuning.collect_every_s * factor
-    return is_time or len(unwanted_snapshots(index, now, index.history_s, tuning)) >= factor
+    is_time = has_grown and abs(now - last.time) >= tuning.collect_every_s * factor
+    return is_time or len(unwanted_snapshots(index, time_to_age_by(head, clock), index.history_s, tuning)) >= factor

@@ -77,7 +77,7 @@ class Maintainer:
         return False
 
     def _due(self, head: Head, *, is_sealer: bool) -> list[Chore]:
-        return due_chores(head, self._checkout.remote.time(), self._tuning, is_sealer=is_sealer)
+        return due_chores(head, self._checkout.remote.clock, self._tuning, is_sealer=is_sealer)
 
     def _has_moved_far(self, before: Position, now: Position) -> bool:
         """Polls read only the front of `head`, which does not show what is due."""

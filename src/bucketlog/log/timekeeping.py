@@ -1,0 +1,104 @@
+"""What time it is, from three sources of which any one may be wrong: the bucket's dates, this machine's date, and
+the time that this machine has counted since the last reply.
+
+The bucket's clock is the one that the fleet shares, so it always wins in the end. But a date from it is trusted only
+if one of the others bears it out, or once the bucket has kept to it for a while.
+"""
+
+import enum
+import math
+from typing import Final
+
+from bucketlog.bucket.interface import Bucket
+from bucketlog.environment import Environment
+
+SETTLE_S: Final = 30.0  # dates that nothing bears out are used after this long,
+PROOF_S: Final = 3600.0  # and overrule the other sources after this long
+MARGIN_S: Final = 60.0  # a stored time that is further ahead than this came from a wrong clock
+_AGREEMENT_S: Final = 3.0  # a date is rounded down to the second, and takes a while to arrive
+
+
+class Trust(enum.Enum):
+    NONE = enum.auto()  # no reply yet, or this machine disagrees with dates that have only just begun
+    SETTLED = enum.auto()  # the bucket has kept to them for SETTLE_S: enough to start work by
+    PROVEN = enum.auto()  # this machine has agreed, or they have lasted for PROOF_S: enough to delete by
+
+
+class Timekeeper:
+    """Times are Unix seconds. An offset is such a time less `env.now()`."""
+
+    def __init__(self, bucket: Bucket, env: Environment) -> None:
+        self._bucket = bucket
+        self._env = env
+        self._trust = Trust.NONE
+        self._trusted_offset_s = 0.0
+        self._wall_error_s = 0.0  # the trusted time less this machine's date
+        self._used_offset_s: float | None = None
+        self._newest_offset_s = math.inf
+        self._steady_since = math.inf  # when the run of replies that agree with the newest began
+
+    def note_reply(self) -> None:
+        if (date := self._bucket.time()) is None:
+            return
+        now, error_s = self._env.now(), date - self._env.wall_time()
+        offset_s = date - now
+        if not _agree(offset_s, self._newest_offset_s):
+            self._steady_since = now
+        self._newest_offset_s, steady_s = offset_s, now - self._steady_since
+
+        is_borne_out = _agree(offset_s, self._trusted_offset_s) or _agree(error_s, self._wall_error_s)
+        if _agree(error_s, 0) or steady_s >= PROOF_S:
+            self._trust = Trust.PROVEN
+        elif self._trust is Trust.NONE or not is_borne_out:
+            if self.is_settled and steady_s < SETTLE_S:
+                return
+            if self.is_settled and self._trust is Trust.PROVEN:
+                self._used_offset_s = offset_s  # processes that have started since use it, and they must work together
+                return
+            self._trust = Trust.SETTLED if steady_s >= SETTLE_S else Trust.NONE
+        self._used_offset_s = self._trusted_offset_s = offset_s
+        self._wall_error_s = error_s
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether two sources agree. If one of this machine's own has jumped, the next reply shows which."""
+        by_wall = self._env.wall_time() + self._wall_error_s
+        return self._trust is not Trust.NONE and _agree(by_wall, self._env.now() + self._trusted_offset_s)
+
+    @property
+    def has_heard(self) -> bool:
+        return self._used_offset_s is not None
+
+    def time(self) -> float:
+        """The best guess, for what a mistake only slows or mislabels. It is this machine's until the first reply."""
+        if self._used_offset_s is None:
+            return self._bucket.time() or self._env.wall_time()
+        return self._env.now() + self._used_offset_s
+
+    def earliest(self) -> float:
+        """It is no earlier than this, so what is due by then may start."""
+        return min(self._candidates())
+
+    def latest(self) -> float:
+        """It is no later than this, so what must be kept for a while is counted from here."""
+        return max(self._candidates())
+
+    def proven_bounds(self) -> tuple[float, float]:
+        """The earliest and the latest, for steps that cannot be undone. Any source that is not disproved counts."""
+        times = [self.time(), *self._candidates()]
+        if self._trust is not Trust.PROVEN:
+            times.append(self._env.wall_time())
+        return min(times), max(times)
+
+    def credible(self, stored_time: float) -> float:
+        """A time from the past, as the log gives it; or the present, if a wrong clock must have written it."""
+        return self.time() if stored_time > self.proven_bounds()[1] + MARGIN_S else stored_time
+
+    def _candidates(self) -> list[float]:
+        if self.is_settled:
+            return [self._env.now() + self._trusted_offset_s]
+        return [self.time(), self._env.wall_time()]
+
+
+def _agree(one_s: float, other_s: float) -> bool:
+    return abs(one_s - other_s) <= _AGREEMENT_S
