@@ -1,32 +1,36 @@
-"""Runs a command under a lease: its writes are fenced, and its processes end before the deadline."""
+"""Runs a command under a lease: its writes are fenced, and its processes stop before the deadline."""
 
 import asyncio
 import math
 import os
-import signal
 import subprocess
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, suppress
-from functools import cache
+from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
 
 from bucketlog import host
-from bucketlog.errors import DiskError, LeaseLost
+from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.leases.deadline import lease_lost
-from bucketlog.leases.folder import leases_folder, write_note
+from bucketlog.leases.folder import leases_folder, remove_note, write_note
 from bucketlog.leases.holder import Lease
-from bucketlog.leases.inherited import FENCES_VARIABLE, ParentLease, Stamp, inherited_fences, parent_leases
-from bucketlog.leases.processes.groups import ProcessGroup, Stream
+from bucketlog.leases.inherited import FENCES_VARIABLE, ParentLease, Stamp, inherited_fences, marker_of, parent_leases
+from bucketlog.leases.processes.commands import CannotExecute, Command, Stream
+from bucketlog.leases.processes.strays import MARKS_VARIABLE, abandoned_commands, create_marker, kill_strays, mark_of
 from bucketlog.leases.processes.terminal import Terminal
+from bucketlog.leases.processes.watchdog.keeper import GRACE_S
+from bucketlog.leases.processes.watchdog.messages import Order, Times
 from bucketlog.leases.tenure import Tenure
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.remote import logger
+from bucketlog.log.signals import Signal, to_the_end
 
 _KILL_LEAD_S = 0.05  # SIGKILL is sent this long before the deadline
-_STOP_GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
-_SURVIVOR_POLL_S = 0.02
+_FREEZE_LEAD_S = 0.1
 _PARENT_POLL_S = 0.1  # a parent's renewals show only in its file
+_TOO_LATE = "no renewal was confirmed in time"
 
 
 async def run_child(
@@ -40,126 +44,203 @@ async def run_child(
     stdout: Stream = None,
     stderr: Stream = None,
     stop: asyncio.Event | None = None,
+    pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
 ) -> int:
-    """The command's exit status, once its whole group is dead. It does not release the lease.
+    """The command's exit status, once all of its processes are dead. It does not release the lease.
 
-    Setting `stop` sends SIGTERM and later SIGKILL. Raises `LeaseLost`, whatever the status, if the lease ended or
-    came so near to its deadline that the command was told to stop. In the `foreground` it also gets this process's
-    terminal and inherited files.
+    Under a `Lease`, raises `LeaseLost`, whatever the status, if the lease ended or came so near to its deadline that
+    the command was told to stop. Under a `Tenure` the command is frozen while that is suspended, and if it ends the
+    command is killed and `LeaseLost` raised. Raises `CannotStart` if none of the command could be run.
+
+    Setting `stop` sends SIGTERM and later SIGKILL, or to a frozen command only SIGKILL. The signal that `pass_on`
+    gives is just sent. In the `foreground` the command also gets this process's terminal and inherited files.
     """
-    lease = holding.lease if isinstance(holding, Tenure) else holding
-    path = leases_folder(checkout) / f"deadline-{lease.grant.token}"
-    parents = [*parent_leases(), ParentLease(checkout.store_id.hex(), lease.name, lease.generation, str(path))]
-    environ = {
-        **os.environ,
-        **(env or {}),
-        "BUCKETLOG_GENERATION": str(lease.generation),
-        FENCES_VARIABLE: msgspec.json.encode(parents).decode(),
-    }
-    _remove_expired(path.parent)
-    group = ProcessGroup(argv, environ, cwd, (stdin, stdout, stderr), host.inherited_files() if foreground else [])
+    supervisor = _Supervisor(checkout, holding, argv)
     try:
-        with ExitStack() as cleanup:
-            cleanup.callback(_remove, path)
-            supervisor = _Supervisor(checkout, lease, group, path)
-            supervisor.extend()
-            terminal = Terminal(group.id) if foreground else None
-            if terminal:
-                cleanup.callback(terminal.take_back)
-            group.start(lease.deadline.changed.notify, terminal.on_pause if terminal else None)
-            await supervisor.wait(stop or asyncio.Event())
+        await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
+        return await supervisor.wait(stop or asyncio.Event(), pass_on)
+    except CannotExecute as error:
+        if isinstance(holding, Tenure) or not isinstance(stderr, int):
+            raise
+        os.write(stderr, f"{error}\n".encode())
+        return error.status
     finally:
-        status = group.close()
-    return status
+        await to_the_end(supervisor.close())
 
 
 class _Supervisor:
-    """The watchdog sends the timed signals. This keeps it, and the deadline file, abreast of renewals."""
+    """The keeper sends the timed signals. This keeps it, and the deadline file, abreast of renewals."""
 
-    def __init__(self, checkout: Checkout, lease: Lease, group: ProcessGroup, path: Path) -> None:
+    def __init__(self, checkout: Checkout, holding: Lease | Tenure, argv: Sequence[str]) -> None:
+        self._checkout = checkout
         self._env = checkout.env
-        self._lease = lease
-        self._group = group
-        self._path = path
-        self._parents = inherited_fences(checkout)
-        self._stamp = Stamp(self._env.boot_id(), lease.generation, math.inf, math.inf)
-        self._stopped_at = math.inf
+        self._holding = holding
+        self._changed = Signal()  # the keeper has reported
+        self._awaited = self._lease.deadline.changed  # of the lease that was the latest when we last paused
+        self._command = Command(argv, self._wake)
+        self._path = leases_folder(checkout) / f"deadline-{self._lease.grant.token}"
+        self._terminal: Terminal | None = None
+        self._stamp: Stamp | None = None  # what the file holds
+        self._ordered: list[Stamp] = []  # what the keeper's times came from
 
-    def extend(self) -> None:
-        """Raises `LeaseLost` if the watchdog may have acted on what it was told before."""
-        lease, before = self._lease, self._stamp
-        lease.check()
-        own = Stamp(before.boot_id, lease.generation, lease.deadline.at - lease.timing.grace_s, lease.deadline.at)
-        stamps = [own, *(parent.stamp() for parent in self._parents)]
-        warn_at, deadline = min(each.warn_at for each in stamps), min(each.deadline for each in stamps)
-        stamp = msgspec.structs.replace(own, warn_at=warn_at, deadline=deadline)
-        if stamp != before and self._env.now() < before.warn_at:
-            self._stamp = stamp
-            self._group.end_by(warn_at, self._kill_at())
-            try:
-                write_note(self._path, msgspec.json.encode(stamp))
-            except OSError as error:
-                raise DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.") from error
-        if self._env.now() >= min(before.warn_at, warn_at):
-            raise lease_lost(lease.name, "no renewal was confirmed in time")
+    @property
+    def _lease(self) -> Lease:
+        return self._holding.lease if isinstance(self._holding, Tenure) else self._holding
 
-    async def wait(self, stop: asyncio.Event) -> None:
-        changed = self._lease.deadline.changed
-        stopping = asyncio.create_task(stop.wait())
-        stopping.add_done_callback(lambda _: changed.notify())
+    async def launch(
+        self, env: Mapping[str, str], cwd: str | os.PathLike[str] | None, streams: Sequence[Stream], foreground: bool
+    ) -> None:
+        command = self._command
         try:
-            while not self._group.has_exited:
-                if stop.is_set():
-                    self._terminate()
-                await self._pause(self._stamp.warn_at, _PARENT_POLL_S if self._parents else 1.0)
-                self.extend()
+            self._parents = inherited_fences(self._checkout)
+            for parent in self._parents:
+                parent.stamp()
+        except LeaseLost as error:
+            raise CannotStart(f"Could not start a command, since {FENCES_VARIABLE} is set. {error}") from error
+        await self._kill_strays()
+        try:
+            self._write(self._own_stamp())
+            marker = create_marker(self._path)
+        except OSError as error:
+            cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
+            raise CannotStart(str(cause)) from cause
+        try:
+            notes = self._path, marker_of(self._path)
+            await command.launch({**os.environ, **env, **self._variables()}, cwd, streams, marker, notes, foreground)
+        finally:
+            os.close(marker)
+        while foreground and command.group is None and not command.is_over:
+            await self._changed.wait()
+        if foreground and command.group is not None:
+            self._terminal = Terminal(command.group)
+            command.on_pause = self._terminal.on_pause
+
+    async def wait(self, stop: asyncio.Event, pass_on: asyncio.Future[int] | None) -> int:
+        command = self._command
+        stopping = asyncio.create_task(stop.wait())
+        stopping.add_done_callback(lambda _: command.order(Order.END, GRACE_S) if stop.is_set() else None)
+        following = asyncio.create_task(self._follow(self._holding)) if isinstance(self._holding, Tenure) else None
+        if pass_on:
+            pass_on.add_done_callback(lambda done: command.order(Order.SIGNAL, done.result()))
+        try:
+            while not command.is_over:
+                self._extend()
+                await self._pause()
+            self._check()
         except LeaseLost:
-            self._lease.deadline.end("no renewal was confirmed in time")
-            _remove(self._path)
-            self._terminate()
-            while not self._group.has_exited:
-                await self._pause(math.inf, 1.0)
-            await self._wait_for_survivors()
+            await self._end()
             raise
         finally:
             stopping.cancel()
-        await self._wait_for_survivors()
+            if following:
+                following.cancel()
+        return command.status()
 
-    async def _wait_for_survivors(self) -> None:
-        """A shell dies of SIGTERM at once, but what it started has the same grace to clean up."""
-        while self._stopped_at <= self._env.now() < self._kill_at() and self._group.has_survivors():
-            await asyncio.sleep(min(_SURVIVOR_POLL_S, self._kill_at() - self._env.now()))
+    async def close(self) -> None:
+        await self._command.close()
+        if self._terminal:
+            self._terminal.take_back()
+        remove_note(self._path)
+        await self._kill_strays()  # its own, if its keeper was killed
 
-    async def _pause(self, until: float, longest_s: float) -> None:
-        if self._env.now() >= self._kill_at():
-            self._group.send(signal.SIGKILL)
+    def _variables(self) -> dict[str, str]:
+        lease = self._lease
+        own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
+        return {
+            "BUCKETLOG_GENERATION": str(lease.generation),
+            FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
+            MARKS_VARIABLE: f"{os.environ.get(MARKS_VARIABLE, '')} {mark_of(self._path)}".strip(),
+        }
+
+    def _check(self) -> list[Stamp]:
+        """The parents' stamps. Raises `LeaseLost` if the command may not go on, now or later."""
+        if not isinstance(self._holding, Tenure) or self._holding.has_ended:
+            self._holding.check()
+        if self._command.has_expired:
+            raise lease_lost(self._lease.name, _TOO_LATE)
+        return [parent.stamp() for parent in self._parents]
+
+    def _extend(self) -> None:
+        parents, own = self._check(), self._own_stamp()
+        try:
+            self._write(own)  # before a thaw, so that the command wakes to the new generation
+        except OSError as error:
+            # The command goes by the old file, and so must its keeper. The disk may recover in time.
+            logger.debug("cannot write the lease's deadline to %s: %s", self._path, error)
+            if self._stamp and self._stamp.deadline < own.deadline:
+                own = self._stamp
+        if (stamps := [own, *parents]) != self._ordered:
+            self._ordered = stamps
+            self._command.order(Order.TIMES, *self._times(stamps))
+
+    def _own_stamp(self) -> Stamp:
+        lease, before = self._lease, self._stamp
+        deadline = 0.0 if lease.is_lost else lease.deadline.at
+        if before and (before.generation, before.deadline) == (lease.generation, deadline):
+            return before
+        return Stamp(
+            boot_id=self._env.boot_id(),
+            generation=lease.generation,
+            warn_at=deadline - lease.timing.grace_s,
+            deadline=deadline,
+            booted_at=self._env.wall_time() - self._env.now(),
+            can_resume=isinstance(self._holding, Tenure),
+        )
+
+    def _write(self, stamp: Stamp) -> None:
+        if stamp != self._stamp:
+            write_note(self._path, msgspec.json.encode(stamp))
+            self._stamp = stamp
+
+    def _times(self, stamps: list[Stamp]) -> Times:
+        now, wall = self._env.now(), self._env.wall_time()
+        freeze_at = warn_at = kill_at = math.inf
+        for stamp in stamps:
+            slept_s = stamp.slept_s(now, wall)
+            if stamp.can_resume:
+                freeze_at = min(freeze_at, stamp.deadline - slept_s - _FREEZE_LEAD_S)
+            else:
+                warn_at = min(warn_at, stamp.warn_at - slept_s)
+                kill_at = min(kill_at, stamp.deadline - slept_s - _KILL_LEAD_S)
+        return Times(freeze_at, warn_at, kill_at, wall - now)
+
+    def _wake(self) -> None:
+        self._awaited.notify()
+        self._changed.notify()
+
+    async def _pause(self) -> None:
+        self._awaited = self._lease.deadline.changed
+        await self._awaited.wait(_PARENT_POLL_S if self._parents else 1.0)
+
+    async def _follow(self, tenure: Tenure) -> None:
+        while True:
+            self._wake()
+            await tenure.changed.wait()
+
+    async def _end(self) -> None:
+        has_grace = not (isinstance(self._holding, Tenure) and self._holding.has_ended)
+        if isinstance(self._holding, Tenure):
+            self._holding.end("an enclosing lease has ended")
         else:
-            until = min(until, self._kill_at())
-        await self._lease.deadline.changed.wait(min(longest_s, until - self._env.now()))
+            self._holding.deadline.end(_TOO_LATE)
+        remove_note(self._path)
+        self._command.order(Order.END, GRACE_S if has_grace else 0)
+        while not self._command.is_over:
+            await self._changed.wait()
 
-    def _terminate(self) -> None:
-        if self._stopped_at == math.inf:
-            self._stopped_at = self._env.now()
-            if self._stopped_at < self._stamp.warn_at:  # later, the watchdog has sent it
-                self._group.send(signal.SIGTERM)
-            self._group.send(signal.SIGCONT)
-            self._group.end_by(self._stamp.warn_at, self._kill_at())
-
-    def _kill_at(self) -> float:
-        return min(self._stamp.deadline - _KILL_LEAD_S, self._stopped_at + _STOP_GRACE_S)
-
-
-def _remove(path: Path) -> None:
-    with suppress(OSError):
-        path.unlink()
+    async def _kill_strays(self) -> None:
+        folder = self._path.parent
+        _remove_expired(folder)
+        for deadline_file in abandoned_commands(folder):
+            await self._env.offload(partial(kill_strays, deadline_file))
 
 
 @cache
 def _remove_expired(folder: Path) -> None:
-    """Once in each process, clear away the deadline files of parents that were killed."""
+    """Once in each process, clear away the deadline files of holders that were killed before they had a keeper."""
     for path in folder.glob("deadline-*"):
         with suppress(OSError, ValueError):
             stamp = msgspec.json.decode(path.read_bytes(), type=Stamp)
-            if stamp.boot_id != host.boot_id() or stamp.deadline < host.uptime_s():
+            if stamp.boot_id == host.boot_id() and stamp.deadline < host.uptime_s() and not marker_of(path).exists():
                 path.unlink()

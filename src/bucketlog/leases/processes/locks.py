@@ -2,13 +2,15 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
-from bucketlog.errors import InvalidInput, LeaseHeld
+from bucketlog.errors import CannotStart, Error, InvalidInput, LeaseHeld
 from bucketlog.leases.acquisition import acquire
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import Lease
 from bucketlog.leases.processes.children import run_child
+from bucketlog.leases.processes.commands import CannotExecute, watchdog
 from bucketlog.leases.processes.interrupts import Interrupts
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.remote import logger
@@ -28,6 +30,8 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
         if fence.key == lease_key(name):
             raise LeaseHeld(f"This command already runs under {describe(name)}, and would wait for itself.")
     with Interrupts() as interrupts:
+        with suppress(OSError):  # it gets ready while we wait for the lease, and `run_child` reports a failure
+            watchdog.start()
         interrupted = asyncio.create_task(interrupts.drain.wait())
         acquiring = asyncio.create_task(acquire(checkout, name, ttl_s, wait_s, fences=fences))
         try:
@@ -39,14 +43,20 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
                 await acquiring.result().abandon()
             return INTERRUPTED
         finally:
+            watchdog.dismiss()  # a later command is to inherit this process's folder and limits as they are by then
             await stop(interrupted, acquiring)
 
 
 async def _run(checkout: Checkout, lease: Lease, argv: Sequence[str], interrupts: Interrupts) -> int:
     try:
         status = await run_child(checkout, lease, argv, stdin=None, stop=interrupts.stop, foreground=True)
-    except BaseException:
+    except CannotExecute as error:
+        logger.warning("%s", error)
+        status = error.status
+    except BaseException as error:
         await lease.abandon()
+        if isinstance(error, CannotStart) and isinstance(error.__cause__, Error):
+            raise error.__cause__ from None  # it has an exit code of its own
         raise
     await lease.finish()
     return INTERRUPTED if interrupts.stop.is_set() else status

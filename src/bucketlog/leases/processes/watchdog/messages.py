@@ -1,0 +1,66 @@
+"""What a holder and a keeper say to each other: tuples of plain values, each after its length."""
+
+import marshal
+import os
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+_LENGTH_BYTES = 4
+
+
+class Order(IntEnum):
+    LAUNCH = 1  # a `Launch`, first of all
+    TIMES = 2  # a `Times`. The first that shows time left lets the command start.
+    SIGNAL = 3  # a signal to pass on
+    END = 4  # the seconds between SIGTERM and SIGKILL
+
+
+class Report(IntEnum):
+    FORKED = 1  # the id of the command's process group
+    PAUSED = 2  # the signal that stopped the command
+    EXPIRED = 3  # `warn_at` has come, and no later times will count
+    NOT_STARTED = 4  # an errno, and the file that it is about
+    EXITED = 5  # the status as a shell would give it, once every process is gone
+
+
+class Launch(NamedTuple):
+    argv: list[bytes]
+    environ: dict[bytes, bytes]
+    cwd: bytes | None
+    descriptors: list[int]  # the command's numbers for those that were sent, after the socket and the marker
+    is_foreground: bool
+    notes: list[bytes]  # files to remove at the end
+
+
+class Times(NamedTuple):
+    """On the uptime clock."""
+
+    freeze_at: float
+    warn_at: float
+    kill_at: float
+    booted_at: float  # the wall clock less the uptime clock, when these were set
+
+
+def encode(kind: Order | Report, *values: Any) -> bytes:
+    body = marshal.dumps((int(kind), *values))
+    return len(body).to_bytes(_LENGTH_BYTES) + body
+
+
+def take_messages(received: bytearray) -> list[tuple[Any, ...]]:
+    """Remove the whole messages from the front."""
+    messages = []
+    while len(received) >= (end := _LENGTH_BYTES + int.from_bytes(received[:_LENGTH_BYTES])):
+        messages.append(marshal.loads(received[_LENGTH_BYTES:end]))
+        del received[:end]
+    return messages
+
+
+def read_message(descriptor: int) -> tuple[Any, ...] | None:
+    """Wait for one, and read no further. None at the end of the input."""
+    received = bytearray()
+    while not (messages := take_messages(received)):
+        length = int.from_bytes(received[:_LENGTH_BYTES]) if len(received) >= _LENGTH_BYTES else 0
+        if not (data := os.read(descriptor, _LENGTH_BYTES + length - len(received))):
+            return None
+        received += data
+    return messages[0]
