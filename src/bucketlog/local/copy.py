@@ -45,7 +45,6 @@ class LocalCopy:
         self._tidier = Tidier(self.files, self._state)
         self._database = self.files.database
         self._newest: tuple[State, View] | None = None
-        self._view_lock = threading.Lock()
 
     def close(self) -> None:
         """Views stay valid. A `tidy` or `folded_parts` in another thread stops soon."""
@@ -78,8 +77,7 @@ class LocalCopy:
         newest = self._newest
         if newest and newest[0] is self._database.state():
             return newest[1]
-        with self._view_lock:
-            return self.files.consistently(self._view_of)
+        return self.files.consistently(self._view_of)
 
     def _view_of(self, state: State) -> View:
         newest = self._newest
@@ -164,7 +162,7 @@ class LocalCopy:
     def distrust(self) -> None:
         """Forget the ETag and the stamp, so that nobody takes the copy for current without asking the bucket."""
         while (state := self._database.state()) and (state.etag or state.boot_id):
-            if self._database.swap(state, replace(state, etag="", boot_id="", confirmed_at=0.0)):
+            if self._database.swap(state, replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0)):
                 return
 
     def frames_after(self, round: int) -> list[Frame] | None:

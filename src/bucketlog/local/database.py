@@ -4,7 +4,6 @@ Every write is one compare-and-swap statement, so no lock is ever held while Pyt
 SQLite checks none of its pages, so each value carries its own checksum.
 """
 
-import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
@@ -15,8 +14,8 @@ from msgspec import Struct
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError
-from bucketlog.local.connection import WAL_BYTES, Connection
-from bucketlog.local.disk import damaged, disk_errors, entries, require_room, sync, try_lock, unusable
+from bucketlog.local.connection import WAL_BYTES, Connection, create_database
+from bucketlog.local.disk import damaged, disk_errors, entries, require_room, sync, try_lock
 from bucketlog.local.shelf import Shelf
 from bucketlog.local.state import State
 from bucketlog.local.tail import Rounds
@@ -122,11 +121,7 @@ class Database:
     def _initialise(self) -> None:
         require_room(self._env, self._folder, _EMPTY_BYTES)
         self.path.parent.mkdir()
-        try:
-            with closing(sqlite3.connect(self.path)) as sqlite:
-                sqlite.executescript(_SCHEMA)
-        except sqlite3.Error as error:
-            raise unusable(self.path, error) from error
+        create_database(self.path, _SCHEMA)
 
     def check(self) -> None:
         if self._is_damaged():
@@ -185,7 +180,7 @@ class Database:
         )
         if self._writer.run("INSERT INTO swap VALUES (?, ?, ?, ?, ?, ?)", row) is None:
             # A reader's cached page can hide damage that the writer meets. Retrying would then never end.
-            self._reader.run("PRAGMA shrink_memory")
+            self._reader.forget_pages()
             return False
         self._decoded = data, state
         return True

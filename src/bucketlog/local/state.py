@@ -12,12 +12,14 @@ class Confirmation(Struct, frozen=True):
     position: Position
     etag: str
     sent_at: float
+    sent_wall: float = 0.0  # the same moment by the wall clock, which goes on where the other stops in sleep
 
 
 class Status(Struct, frozen=True):
     position: Position
     etag: str  # empty unless `head` had this ETag at this position
     confirmed_at: float | None  # the copy holds all that was saved before then; None unless stamped in this boot
+    confirmed_wall: float = 0.0
 
 
 class State(Struct, frozen=True, array_like=True, gc=False):
@@ -30,13 +32,17 @@ class State(Struct, frozen=True, array_like=True, gc=False):
     etag: str = ""
     boot_id: str = ""
     confirmed_at: float = 0.0
+    confirmed_wall: float = 0.0
+    folded_round: int = 0  # the parts hold nothing that was deleted or replaced up to this round,
+    purged_round: int = 0  # and up to this one, nor does any other file
 
     @property
     def shelves(self) -> tuple[str, str]:
         return self.parts, self.runs
 
     def status(self, boot_id: str) -> Status:
-        return Status(self.position, self.etag, self.confirmed_at if self.boot_id == boot_id else None)
+        confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
+        return Status(self.position, self.etag, confirmed_at, self.confirmed_wall)
 
     def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "State":
         """A copy that is behind the confirmed position learns nothing from it."""
@@ -49,4 +55,5 @@ class State(Struct, frozen=True, array_like=True, gc=False):
             etag=confirmation.etag if takes_etag else self.etag,
             boot_id=boot_id,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,
+            confirmed_wall=confirmation.sent_wall if is_newest else self.confirmed_wall,
         )

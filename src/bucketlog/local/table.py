@@ -8,12 +8,10 @@ is vouched for by the reference, and a damaged, truncated or swapped file cannot
 import errno
 import os
 import struct
-import threading
 import weakref
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator
-from functools import cached_property
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -23,6 +21,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128
 from bucketlog.errors import Error
 from bucketlog.local.bloom import PASSES_ALL, Words
 from bucketlog.local.disk import Descriptor, damaged, unusable
+from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, cut
 from bucketlog.protocol.encoding import expand, unpack
 from bucketlog.protocol.manifest import PartRef
@@ -62,7 +61,6 @@ class Holder(Protocol):
 
 
 _opened: deque[weakref.ref["Table"]] = deque()
-_opened_lock = threading.Lock()
 
 
 class Table:
@@ -82,10 +80,9 @@ class Table:
 
     def _open(self) -> Descriptor:
         file = self._file = Descriptor(self.path)
-        with _opened_lock:
-            _opened.append(weakref.ref(self))
-            if len(_opened) > _MAX_OPEN_FILES and (oldest := _opened.popleft()()):
-                oldest._file = None
+        _opened.append(weakref.ref(self))
+        if len(_opened) > _MAX_OPEN_FILES and (oldest := _opened.popleft()()):
+            oldest._file = None
         return file
 
     def _follow(self, pointers: bytes, number: int = 0) -> bytes:
@@ -101,11 +98,11 @@ class Table:
             raise damaged(f"{self.path} fails its checksum")
         return data
 
-    @cached_property
+    @lazy
     def root(self) -> Page:
         return unpack(self._follow(self.ref.root), Page)
 
-    @cached_property
+    @lazy
     def filter(self) -> Words:
         return memoryview(self._follow(self.root.filter) if self.root.filter else PASSES_ALL).cast("I")
 

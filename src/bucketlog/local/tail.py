@@ -2,12 +2,12 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cached_property
 from os.path import commonprefix
 from typing import Final
 
 from msgspec import Struct
 
+from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, select
 from bucketlog.protocol.encoding import expanded_size
 from bucketlog.protocol.frames import Frame, key_mark
@@ -57,7 +57,7 @@ class Layer:
     def find(self, key: bytes) -> Change | None:
         return self.entries.get(key)
 
-    @cached_property
+    @lazy
     def _keys(self) -> list[bytes]:
         return sorted(self.entries)
 

@@ -2,11 +2,11 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
 from itertools import chain, starmap
 from typing import cast
 
 from bucketlog.local.bloom import Words, passing
+from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, merge, without_deletions
 from bucketlog.local.state import Status
 from bucketlog.local.table import Table
@@ -24,7 +24,7 @@ class Tables:
         self.runs = runs
         self._firsts = [part.ref.first for part in parts]
 
-    @cached_property
+    @lazy
     def _filters(self) -> list[Words]:
         return [run.filter for run in self.runs]
 
