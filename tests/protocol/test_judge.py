@@ -5,7 +5,7 @@ import pytest
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import first_head
-from bucketlog.protocol.index import RaiseFloor
+from bucketlog.protocol.index import AddSnapshot, RaiseFloor
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request, new_id
@@ -132,3 +132,28 @@ def test_an_attachment_below_the_floor_is_refused(log):
     log.round()
     verdicts = log.round(log.proposal(edit=RaiseFloor(1, [])), log.proposal(attachment=key))
     assert verdicts == [Verdict.EDITED, Verdict.COLLECTED]
+
+
+def test_an_edit_that_no_longer_fits_is_a_conflict_and_leaves_the_index(log):
+    before = log.index
+    stale = AddSnapshot(before.snapshots[0], oldest_upload=0, borrows_from=[])
+    assert log.round(log.proposal(edit=stale)) == [Verdict.CONFLICT]
+    assert log.index == before
+
+
+def test_a_posted_amount_that_is_no_number_is_not_added(log):
+    assert log.round(log.proposal(adds=[(b"n", b"true")])) == [Verdict.NOT_A_NUMBER]
+
+
+def test_deleting_an_absent_key_does_not_disturb_a_range(log):
+    scanned = log.proposal({b"other": b"1"}, ranges=[RangeCheck(b"a", b"b", 0, 0)])
+    assert log.round(log.proposal({b"absent": None}), scanned) == [Verdict.COMMITTED] * 2
+
+
+def test_a_new_combiner_knows_the_ids_of_the_rounds_that_it_was_given(log):
+    decided, waiting = log.proposal({b"k": b"1"}), log.proposal({b"k": b"2"})
+    assert RecentRounds.of([], log.position).proves_undecided(decided)
+    draft, _ = Judge(log, log.position).build([decided], log.recent, log.index, {})
+    frame = draft.frame(log.position, 0.0)
+    recent = RecentRounds.of([frame], frame.position(log.position.store_id))
+    assert recent.proves_undecided(waiting) and not recent.proves_undecided(decided)
