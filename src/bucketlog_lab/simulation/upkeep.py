@@ -29,9 +29,9 @@ async def rewind(client: Client) -> None:
 
 async def import_records(client: Client) -> None:
     keys = [f"bulk/{client.rng.randrange(40)}" for _ in range(client.rng.randint(1, 20))] + [records.some_key(client)]
-    rows = [(key, client.new_id()) for key in keys]  # the last row of a key wins
-    file = io.BytesIO("".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in rows).encode())
-    await client.write(lambda id: client.node.db.import_file(file, message=id), put=dict(rows))
+    rows = {key: client.new_id() for key in keys}
+    file = io.BytesIO("".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in rows.items()).encode())
+    await client.write(lambda id: client.node.db.import_file(file, message=id), put=rows)
 
 
 ACTIVITIES: dict[str, Activity] = {
