@@ -5,11 +5,10 @@ import inspect
 import os
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
-from concurrent.futures import CancelledError, Future, wait
-from contextlib import contextmanager, suppress
-from functools import wraps
-from queue import SimpleQueue
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from contextlib import suppress
+from functools import partial, wraps
+from queue import Empty, SimpleQueue
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from bucketlog.errors import Error
 from bucketlog.log.checkout import Checkout
@@ -53,31 +52,14 @@ class LoopThread:
         self._thread.start()
 
     def run(self, work: Awaitable[T]) -> T:
-        with self._running(work) as future:
-            return _result(future)
+        return self._finish(_Call(self.loop), work)
 
     def run_calling_back(
         self, start: Callable[[Callable[[A], Awaitable[Any]]], Awaitable[T]], function: Callable[[A], Any]
     ) -> T:
         """Run async work that takes a callback, with the user's `function` called on this thread, off the loop."""
-        calls: SimpleQueue[tuple[A, Future[Any]] | None] = SimpleQueue()
-
-        async def call_back(argument: A) -> Any:
-            answer: Future[Any] = Future()
-            answer.set_running_or_notify_cancel()
-            calls.put((argument, answer))
-            return await asyncio.wrap_future(answer)
-
-        with self._running(start(call_back)) as future:
-            future.add_done_callback(lambda _: calls.put(None))
-            for argument, answer in iter(calls.get, None):
-                try:
-                    answer.set_result(function(argument))
-                except StopIteration as error:  # a future cannot carry it
-                    answer.set_exception(RuntimeError(f"the function raised {error!r}"))
-                except Exception as error:
-                    answer.set_exception(error)
-            return _result(future)
+        call = _Call(self.loop)
+        return self._finish(call, start(partial(call.call_back, function)))
 
     def require_same_process(self) -> None:
         """Neither the thread nor a SQLite connection survives a fork."""
@@ -89,36 +71,33 @@ class LoopThread:
         if threading.current_thread() is self._thread:
             raise Error("A callback runs on its database's own thread, and cannot wait for it. Use another thread.")
 
-    @contextmanager
-    def _running(self, work: Awaitable[T]) -> Iterator[Future[T]]:
-        """If the block is interrupted, the work has stopped by the time that the caller hears of it.
+    def _finish(self, call: "_Call", work: Awaitable[T]) -> T:
+        """If the caller is interrupted, the work has stopped by the time that it hears of it.
 
         The caller's context goes along, and with it the leases that fence its writes.
         """
-        call = _Call(work)
         with naming_writes():
             try:
-                self._require_other_thread()
-                with self._starting:
-                    if self._is_closed or not self._thread.is_alive():
-                        raise Error(CLOSED)
-                    self.loop.call_soon_threadsafe(call.start)
-            except Error:
-                call.discard()
-                raise
+                self._start(call, work)
+                task = call.wait()
             except BaseException:
-                self._interrupt(call)
+                call.interrupt()
                 raise
-            try:
-                yield call.future
-            finally:
-                self._interrupt(call)
+            if task.cancelled():
+                raise Error("The database was closed during this call. Open it again, and check what was done.")
+            return cast(T, task.result())
 
-    def _interrupt(self, call: "_Call[Any]") -> None:
-        if not call.future.done():
-            with suppress(RuntimeError):  # the loop has closed
-                self.loop.call_soon_threadsafe(call.cancel)
-                wait([call.future], _STOPPING_WAIT_S)
+    def _start(self, call: "_Call", work: Awaitable[T]) -> None:
+        try:
+            self._require_other_thread()
+            with self._starting:
+                if self._is_closed or not self._thread.is_alive():
+                    raise Error(CLOSED)
+                call.start(work)
+        except Error:
+            if isinstance(work, Coroutine):
+                work.close()
+            raise
 
     def iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
         try:
@@ -142,54 +121,67 @@ class LoopThread:
         with self._starting:  # so that no call is left waiting on a loop that has stopped
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed and self._thread.is_alive():
-            asyncio.run_coroutine_threadsafe(_end_other_tasks(), self.loop).result()
+            (call := _Call(self.loop)).start(_end_other_tasks())
+            call.wait()
             self.loop.call_soon_threadsafe(self.loop.stop)
             self._thread.join()
             self.loop.close()
 
 
-class _Call(Generic[T]):
-    """Unlike that of `run_coroutine_threadsafe`, its future ends only when its task has."""
+class _Call:
+    """Work on the loop, for a caller that waits on another thread. It takes no lock, for signal handlers' sake."""
 
-    def __init__(self, work: Awaitable[T]) -> None:
-        self._work = work
-        self._task: asyncio.Future[T] | None = None
-        self.future: Future[T] = Future()
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._is_started = False
+        self._task: asyncio.Future[Any] | None = None
+        self._for_caller: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
 
-    def start(self) -> None:
-        self._task = asyncio.ensure_future(self._work)
-        self._task.add_done_callback(self._finish)
+    def start(self, work: Awaitable[Any]) -> None:
+        def begin() -> None:
+            self._task = asyncio.ensure_future(work)
+            self._task.add_done_callback(lambda _: self._for_caller.put(None))
 
-    def cancel(self) -> None:
-        if self._task:
-            self._task.cancel()
-        else:
-            self.discard()
+        self._is_started = True
+        self._loop.call_soon_threadsafe(begin)
 
-    def discard(self) -> None:
-        if isinstance(self._work, Coroutine):
-            self._work.close()
-        self.future.cancel()
-        self.future.set_running_or_notify_cancel()
+    async def call_back(self, function: Callable[[A], Any], argument: A) -> Any:
+        answer: asyncio.Future[Any] = self._loop.create_future()
 
-    def _finish(self, task: asyncio.Future[T]) -> None:
-        if task.cancelled():
-            self.discard()
-        elif (error := task.exception()) is not None:
-            self.future.set_exception(error)
-        else:
-            self.future.set_result(task.result())
+        def settle(setter: Callable[[Any], None], outcome: object) -> None:
+            if not answer.done():
+                setter(outcome)
 
+        def on_callers_thread() -> None:
+            try:
+                settling = partial(settle, answer.set_result, function(argument))
+            except StopIteration as error:  # a future cannot carry it
+                settling = partial(settle, answer.set_exception, RuntimeError(f"the function raised {error!r}"))
+            except Exception as error:
+                settling = partial(settle, answer.set_exception, error)
+            with suppress(RuntimeError):  # the loop has closed
+                self._loop.call_soon_threadsafe(settling)
 
-def _result(future: Future[T]) -> T:
-    try:
-        while not wait([future], _SIGNAL_CHECK_S).done:  # a signal may reach another thread, and leave this one asleep
-            pass
-        return future.result()
-    except CancelledError:
-        if not future.cancelled():  # it came from the user's own function
-            raise
-        raise Error("The database was closed during this call. Open it again, and check what was done.") from None
+        self._for_caller.put(on_callers_thread)
+        return await answer
+
+    def wait(self) -> asyncio.Future[Any]:
+        while not (self._task and self._task.done()):
+            with suppress(Empty):  # a signal may reach another thread, and leave this one asleep
+                if step := self._for_caller.get(timeout=_SIGNAL_CHECK_S):
+                    step()
+        return self._task
+
+    def interrupt(self) -> None:
+        def cancel() -> None:
+            if not (self._task and self._task.cancel()):
+                self._for_caller.put(None)
+
+        if self._is_started:
+            with suppress(RuntimeError, Empty):  # the loop has closed, or the work is slow to stop
+                self._loop.call_soon_threadsafe(cancel)
+                while self._for_caller.get(timeout=_STOPPING_WAIT_S):
+                    pass
 
 
 def call_plainly(function: Callable[[A], Any], argument: A) -> Any:

@@ -45,7 +45,8 @@ class RoundBuilder:
         judge = Judge(ReadAhead(view, prepared.values()) if prepared else view, head.position)
         attached = {key: attachment.writes for key, attachment in prepared.items()}
         draft, index = judge.build(offered, recent, self.sealer.index_of(head), attached)
-        frame = draft.frame(head.position, self._remote.fine_time())
+        credible_time = self._remote.clock.credible(head.position.time)  # a wrong one would stick in every later round
+        frame = draft.frame(replace(head.position, time=credible_time), self._remote.fine_time())
         payloads = {key: prepared[key].payload for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
         return head.then(frame, index, traffic, self._remote.env.tuning), payloads

@@ -5,36 +5,43 @@ import math
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
+from typing import NamedTuple
 
 from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.retry import DENIALS_TO_BELIEVE, backoff_s
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, LocalCopy, Status
 from bucketlog.log.catch_up import CatchUp
+from bucketlog.log.poll_pace import GLANCE_BYTES, PollPace
 from bucketlog.log.remote import Denials, Missing, Remote, logger
 from bucketlog.log.rounds import read_rounds
 from bucketlog.log.signals import Signal, retrieve_failure, stop
-from bucketlog.protocol import divergence, names
+from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Frame
-from bucketlog.protocol.head import Front, Head, HeadBytes
+from bucketlog.protocol.head import Front, Head
+from bucketlog.protocol.head_read import Finding, HeadRead, Step
 from bucketlog.protocol.position import Position
 
 HEAD_TIMEOUT_S = 2.0
-_LEAST_POLL_BYTES = 8 << 10
-_LEAST_BYTES_PER_S = 16 << 10  # covers the first half second of a burst, when a second request would hurt most
-_BYTES_PER_WRITER_PER_S = 100
-_LEAST_CROWD = 1000  # to allow for, once there is a combiner
-_PREDICTABLE_S = 2.0  # after a longer gap, a poll asks for all of head
-_GLANCE_BYTES = 32 << 10
 _REMEMBERED_ROUNDS = 32
-_TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
-_GREATEST_SLOWDOWN = 8.0
-_INDEPENDENT_POLLS_S = 0.8
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
 
+class _Request(NamedTuple):
+    """A request for `head`, as it was sent."""
+
+    number: int
+    sent_at: float
+    sent_wall: float
+
+    def confirming(self, position: Position, etag: str) -> Confirmation:
+        return Confirmation(position, etag, self.sent_at, self.sent_wall)
+
+
 class Replica:
+    """Sends this process's requests for `head`, one poll at a time, and applies what they bring to the local copy."""
+
     def __init__(self, remote: Remote, local: LocalCopy, store_id: bytes) -> None:
         self._remote = remote
         self._env = remote.env
@@ -55,15 +62,14 @@ class Replica:
 
         self.is_joining = False
         self.is_damaged = False
-        self._polled_at = -math.inf
-        self._failure_share = 0.0  # of recent polls
+        self._pace = PollPace()
+        self.slowdown = self._pace.slowdown
 
         # Requests for head are numbered as they are sent, so that "current" depends on no clock.
         self.last_sent = 0
         self.last_confirmed = 0
         self._polling: asyncio.Task[bool] | None = None
         self._is_whole_wanted = False
-        self._log_bytes_per_s = 0.0
         self._latest: list[Frame] = []
 
     async def sync(self, *, whole: bool = False) -> None:
@@ -97,7 +103,7 @@ class Replica:
 
     async def swap(self, head: Head, replaces: str, attachments: Mapping[str, bytes]) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
-        number, sent_at = self._next_request()
+        request = self._next_request()
         reply = await self._remote.promptly(
             HEAD_TIMEOUT_S, lambda s: self._remote.bucket.put(names.HEAD, head.encode(), replaces=replaces, timeout_s=s)
         )
@@ -109,10 +115,10 @@ class Replica:
         self._see(head.front(), head, reply.etag, [frame])
         if not frame.is_reset and not self.is_damaged:
             try:
-                self._local.append([frame], attachments, Confirmation(head.position, reply.etag, sent_at))
-                self._confirm(number, sent_at)
+                self._local.append([frame], attachments, request.confirming(head.position, reply.etag))
+                self._confirm(request)
                 return reply
-            except (Corrupt, DiskError) as error:
+            except (Corrupt, DiskError, Diverged) as error:
                 logger.warning("a saved round could not be applied here: %s", error)
         self._local.debts.add(frame.round)
         return reply
@@ -144,10 +150,6 @@ class Replica:
                         return decision
         return None
 
-    def slowdown(self) -> float:
-        """By how much to stretch the time between polls, given how many have been failing."""
-        return min(_GREATEST_SLOWDOWN, math.pow(2, 6 * max(0, self._failure_share - _TOLERATED_FAILURE_SHARE)))
-
     async def close(self) -> None:
         await stop(self._polling)
 
@@ -170,73 +172,54 @@ class Replica:
             with suppress(Corrupt):
                 self._local.distrust()
             raise
-        # Retries close together meet the same spike, so they count for less than failures over seconds do.
-        weight = 0.2 if succeeded else 0.2 * min(1, max(0, self._env.now() - self._polled_at) / _INDEPENDENT_POLLS_S)
-        self._failure_share += weight * ((not succeeded) - self._failure_share)
-        self._polled_at = self._env.now()
+        self._pace.note_poll(succeeded, self._env.now())
         return succeeded
 
     async def _read_head(self, whole: bool, can_wait: bool = False) -> bool:
-        # Other processes may advance the copy meanwhile, so the reply is compared with what is held now.
         held, seen = self._status(), self.front
-        must_restore = held is None or self.is_damaged
-        whole = whole or must_restore
-        known_etag = self.etag if self.head or (self.front and not whole) else ""
-        etag = held.etag if held and not must_restore and (held.etag == known_etag or not (whole or self.front)) else ""
-        number, sent_at = self._next_request()
-        get = partial(
-            self._remote.bucket.get,
-            names.HEAD,
-            unless_etag=etag or None,
-            length=None if whole else _GLANCE_BYTES if can_wait else self._poll_bytes(),
-        )
+        positions = held.position if held else None, seen.position if seen else None
+        read = HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, wants_index=whole)
+        etag = read.condition(held.etag if held else "", self.etag if self.head or not read.is_whole else "")
+        length = GLANCE_BYTES if can_wait else self._pace.bytes_to_ask(seen, self._env.now() - self.confirmed_at)
+        request = self._next_request()
+        get = partial(self._remote.bucket.get, names.HEAD, unless_etag=etag, length=None if read.is_whole else length)
         reply = await self._remote.promptly(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
         if isinstance(reply, NotModified) and held and etag:
-            self._local.confirm(Confirmation(held.position, etag, sent_at))
-            self._confirm(number, sent_at)
+            self._local.confirm(request.confirming(held.position, etag))
+            self._confirm(request)
             return True
         if not isinstance(reply, Fetched):
             failure = reply if isinstance(reply, Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
             self._remote.note_failure("read head", failure)
             return False
         try:
-            fetched = HeadBytes(reply.body)
-            frames = fetched.newest_frames(held.position.round) if held else []
-            is_enough = held is not None and _leads_from(held.position, frames, fetched.front)
-            is_whole = whole or len(reply.body) == reply.object_size
-            head = fetched.whole() if is_whole and (whole or not is_enough) else None
+            found = read.classify(reply.body, reply.object_size)
         except Corrupt as error:
             self._remote.note_failure("read head", Unknown(Hint.FAILED, f"head: {error}"))
             return False
-
-        confirmation = Confirmation(fetched.front.position, reply.etag, sent_at)
-        divergence.require_same_store(self.store_id, confirmation.position)
-        for earlier in held, seen:
-            if earlier:
-                divergence.require_not_ahead(earlier.position, confirmation.position)
-        if held and is_enough and not must_restore:
-            await self._apply(held.position, frames, confirmation)
-        elif can_wait and head is None and fetched.front.is_crowded(self._remote.time(), self._env.tuning):
-            return True
-        elif head is None:
-            return await self._read_head(whole=True)
-        elif held and not must_restore:
-            await self.catch_up.reach(held.position, head, confirmation)
-        else:
-            if held:
-                await self.catch_up.require_prefix(held.position, head, is_damaged=True)
-            await self.catch_up.restore(head, confirmation, repair=self.is_damaged)
-            self.is_damaged = False
-        self._see(fetched.front, head, reply.etag, frames)
-        self._confirm(number, sent_at)
+        if found.step is Step.REREAD:
+            is_crowded = found.front.is_crowded(self._remote.time(), self._env.tuning)
+            return (can_wait and is_crowded) or await self._read_head(whole=True)
+        await self._take(found, held, request.confirming(found.front.position, reply.etag))
+        self._see(found.front, found.head, reply.etag, found.frames)
+        self._confirm(request)
         return True
 
-    async def _apply(self, held: Position, frames: list[Frame], confirmation: Confirmation) -> None:
-        if frames:
-            divergence.require_follows(held, frames[0])
-            await self.catch_up.apply(frames, self.store_id, confirmation)
-        else:
-            self._local.confirm(confirmation)
+    async def _take(self, found: Finding, held: Status | None, confirmation: Confirmation) -> None:
+        match found.step, found.head:
+            case Step.CONFIRM, _:
+                self._local.confirm(confirmation)
+            case Step.APPLY, _:
+                await self.catch_up.apply(found.frames, self.store_id, confirmation)
+            case Step.CATCH_UP, Head() as head if held:
+                await self.catch_up.reach(held.position, head, confirmation)
+            case Step.RESTORE, Head() as head:
+                if held:
+                    await self.catch_up.require_prefix(held.position, head, is_damaged=True)
+                await self.catch_up.restore(head, confirmation, repair=self.is_damaged)
+                self.is_damaged = False
+            case _:
+                raise RuntimeError(f"a read of head cannot take the step {found.step}")
 
     def _status(self) -> Status | None:
         try:
@@ -248,18 +231,9 @@ class Replica:
             raise NotRestored(NOT_RESTORED)
         return status
 
-    def _poll_bytes(self) -> int | None:
-        """Half again what the log should have grown by. A short guess costs a second request; a long one only bytes."""
-        elapsed_s = max(0, self._env.now() - self.confirmed_at)
-        if self.front is None or elapsed_s > _PREDICTABLE_S:
-            return None
-        crowd = max(self.front.traffic.crowd, _LEAST_CROWD) if self.front.traffic.combiner else 0
-        bytes_per_s = max(_LEAST_BYTES_PER_S, self._log_bytes_per_s, _BYTES_PER_WRITER_PER_S * crowd)
-        return _LEAST_POLL_BYTES + int(1.5 * bytes_per_s * elapsed_s)
-
-    def _next_request(self) -> tuple[int, float]:
+    def _next_request(self) -> _Request:
         self.last_sent += 1
-        return self.last_sent, self._env.now()
+        return _Request(self.last_sent, self._env.now(), self._env.wall_time())
 
     def _see(self, front: Front, head: Head | None, etag: str, frames: list[Frame]) -> None:
         old, new = self.front.position if self.front else None, front.position
@@ -268,21 +242,13 @@ class Replica:
                 self.head, self.etag = head, etag
             return
         if old:
-            rate = (new.log_bytes - old.log_bytes) / max(0.1, self._env.now() - self.advanced_at)
-            self._log_bytes_per_s = max(rate, self._log_bytes_per_s / 2)
+            self._pace.note_growth(new.log_bytes - old.log_bytes, self._env.now() - self.advanced_at)
         self.front, self.head, self.etag, self.advanced_at = front, head, etag, self._env.now()
         continues = self._latest and frames and frames[0].follows(self._latest[-1])
         self._latest = (self._latest + frames if continues else frames)[-_REMEMBERED_ROUNDS:]
 
-    def _confirm(self, number: int, sent_at: float) -> None:
-        self.last_confirmed = max(self.last_confirmed, number)
-        self.confirmed_at = max(self.confirmed_at, sent_at)
+    def _confirm(self, request: _Request) -> None:
+        self.last_confirmed = max(self.last_confirmed, request.number)
+        self.confirmed_at = max(self.confirmed_at, request.sent_at)
         self.heard_at = self._env.now()
         self.changed.notify()
-
-
-def _leads_from(held: Position, frames: list[Frame], front: Front) -> bool:
-    """Whether these frames alone take a copy from `held` to that head."""
-    if front.position.round <= held.round:
-        return True
-    return bool(frames) and frames[0].round == held.round + 1 and not any(frame.is_reset for frame in frames)
