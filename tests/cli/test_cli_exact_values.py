@@ -40,3 +40,12 @@ def test_what_would_lose_something_is_refused(cli, words, stdin, message):
 def test_empty_text_can_be_stored_on_purpose(cli):
     cli("put", "k", "", "--string")
     assert cli("get", "k").out == '""\n'
+
+
+def test_an_import_says_what_it_left_out(cli):
+    words = "import", "-", "--key", "id", "--prefix", "p/", "--encoding", "cp1252", "--quoting", "none"
+    data = 'id;name\na;old\na;"Zoë"\n'.encode("cp1252")
+    assert "2 records but only 1 distinct key: 'p/a'" in cli(*words, stdin=data, code=2).err
+    done = cli(*words, "--duplicates", "last", stdin=data)
+    assert done.out == "Imported 1 record in commit 1. Left out 1 earlier record of the same keys.\n"
+    assert cli.json("get", "p/a")["value"] == {"id": "a", "name": '"Zoë"'}

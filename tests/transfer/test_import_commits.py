@@ -210,5 +210,5 @@ async def test_runs_are_merged_in_passes_on_a_tight_disk():
     with World(tuning=TINY) as world:
         a, records = await world.start("a"), numbered(3000)
         a.machine.set_free_bytes(300_000)
-        await a.db.import_file(io.BytesIO(lines_of(numbered(3000, "old")) + lines_of(records)))
+        await a.db.import_file(io.BytesIO(lines_of(numbered(3000, "old")) + lines_of(records)), duplicates="last")
         assert await contents(a.db) == records

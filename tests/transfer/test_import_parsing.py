@@ -64,7 +64,8 @@ def imported(source, tuning=None, **options):
 @pytest.mark.parametrize("form", SAVED_AS)
 def test_how_a_file_was_saved_changes_nothing(form, tuning):
     assert imported(SAVED_AS[form](CLEAN), tuning) == RECORDS
-    assert imported(SAVED_AS[form](TABLE), tuning, key="id") == ROWS
+    rows = json.loads(json.dumps(ROWS).replace("\\n", "\\r\\n")) if form == "CRLF" else ROWS  # a cell keeps its own
+    assert imported(SAVED_AS[form](TABLE), tuning, key="id") == rows
 
 
 def test_a_pipe_may_give_a_byte_at_a_time():
@@ -81,9 +82,9 @@ def test_crlf_across_two_blocks_is_one_line_ending():
         imported(first + b"\r\nbad\r\n")
 
 
-def test_later_lines_win_and_extra_fields_are_ignored(tuning):
+def test_later_lines_win_if_asked_and_extra_fields_are_ignored(tuning):
     lines = [json.dumps({"key": f"k{n % 3}", "value": n, "version": 9, "lineage": "ab"}) for n in range(40)]
-    assert imported("\n".join(lines).encode(), tuning) == {"k0": 39, "k1": 37, "k2": 38}
+    assert imported("\n".join(lines).encode(), tuning, duplicates="last") == {"k0": 39, "k1": 37, "k2": 38}
 
 
 def test_a_file_without_records_makes_no_commit(tuning):
@@ -178,7 +179,7 @@ def test_csv_cells_become_the_types_asked_for(tuning):
     ("data", "types", "message"),
     [
         (b"Report\nid,n\n", {}, "Line 1: .*column 'id', but it has only 'Report'"),
-        (b"\nid,n,n\n", {}, "Line 2: .*'n' twice"),
+        (b"\nid,n,id\n", {}, "Line 2: .*'id' twice"),
         (b'"id,n\na,1\nb,2\n', {}, "Line 1: .*never closed"),
         ("id,n\n".encode("utf-16"), {}, "Line 1: .*not UTF-8"),
         (b"", {}, "empty"),
@@ -193,7 +194,6 @@ def test_csv_cells_become_the_types_asked_for(tuning):
         (TABLE + b'010,a,"1,234"\n', {"age": "number"}, "Line 6: Column 'age' holds '1,234'"),
         (TABLE + b"010,a,1.5\n", {"age": "int"}, "Line 6: .*whole number"),
         (TABLE + b"010,a,1e999\n", {"age": "float"}, "Line 6: "),
-        (b"id,\na,1\n", {}, "Line 2: .*no name"),
     ],
 )
 def test_bad_csv_names_its_cause(data, types, message, tuning):
@@ -214,7 +214,7 @@ def test_the_name_tells_the_format(tmp_path):
     assert imported(table, key="id") == ROWS
     for source, options, message in [
         (table, {}, "--key COLUMN"),
-        (lines, {"key": "id"}, "are for CSV"),
+        (lines, {"types": {"id": "int"}}, "are for CSV"),
         (lines, {"format": "xml"}, "no format 'xml'"),
         (tmp_path / "missing", {}, "Could not read .*No such file"),
         (tmp_path, {}, "Could not read"),
@@ -225,10 +225,11 @@ def test_the_name_tells_the_format(tmp_path):
 
 
 @settings(max_examples=40, deadline=None)
-@given(st.lists(st.tuples(st.text('ab,"\n', min_size=1).map("k{}".format), st.text(' é,;"\n'))))
+@given(st.lists(st.tuples(st.text('ab,"\n', min_size=1).map("k{}".format), st.text(' é,;"\r\n'))))
 def test_whatever_the_csv_module_writes_is_read_back(rows):
     csv.writer(text := io.StringIO()).writerows([("id", "cell"), *rows])
-    assert imported(text.getvalue().encode(), TINY, key="id") == {key: {"id": key, "cell": cell} for key, cell in rows}
+    found = imported(text.getvalue().encode(), TINY, key="id", quoting="double", duplicates="last")
+    assert found == {key: {"id": key, "cell": cell} for key, cell in rows}
 
 
 SCALARS = st.none() | st.booleans() | st.integers(-(10**40), 10**40) | st.floats(allow_nan=False, allow_infinity=False)

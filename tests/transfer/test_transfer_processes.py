@@ -30,7 +30,8 @@ def records_of(db):
 
 def test_workers_sort_and_merge_with_later_lines_winning(db, url, tmp_path):
     (path := tmp_path / "records").write_bytes(lines_of(numbered(5000, "old")) + lines_of(RECORDS))
-    assert db.import_file(path).records == 10_000
+    done = db.import_file(path, duplicates="last")
+    assert (done.records, done.duplicates) == (5000, 5000)
     bucketlog.join(url, tmp_path / "b")
     with bucketlog.open(tmp_path / "b") as other:
         assert records_of(other) == RECORDS

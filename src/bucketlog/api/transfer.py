@@ -18,7 +18,8 @@ from bucketlog.protocol.documents import require_message
 class Imported(Struct, frozen=True):
     commit: int  # a file with no record makes no commit, and gives the current one
     lineage: str
-    records: int  # read from the file: a repeated key counts each time
+    records: int  # written
+    duplicates: int = 0  # left out, since a later one in the file had the same key
 
 
 class Exported(Struct, frozen=True):
@@ -35,20 +36,29 @@ class AsyncTransfer(AsyncBase):
         *,
         key: str | None = None,
         types: Mapping[str, str] | None = None,
+        prefix: str = "",
+        encoding: str | None = None,
+        quoting: str | None = None,
+        duplicates: str = "refuse",
         message: str = "",
         progress: Callable[[str, int, int], None] | None = None,
     ) -> Imported:
-        """Put every record of a JSON Lines or CSV file, in one commit. Other records stay, and later lines win.
+        """Put every record of a JSON Lines, CSV or TSV file, in one commit. Other records stay.
 
-        `key` names the CSV column that holds the keys, and `types` makes columns "int", "float", "number", "bool"
-        or "json". `progress(step, done, total)` may be called on any thread; a total of 0 is unknown.
+        `key` names the column or field that holds the keys, and `prefix` goes before each. `types` makes columns
+        "int", "float", "number", "bool" or "json". `encoding` is UTF-8 unless given, and `quoting` may be "double" or
+        "none". A repeated key is refused, unless `duplicates` is "last", which keeps the last record of each.
+        `progress(step, done, total)` may be called on any thread; a total of 0 is unknown.
         """
         from bucketlog.upkeep.importing.importer import Importer
+        from bucketlog.upkeep.importing.options import Options, format_of
 
         require_message(message)
-        importer = Importer(self._checkout, file, format, key, types, progress)
+        format = format_of(file, key) if format is None else format
+        options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates)
+        importer = Importer(self._checkout, file, options, progress)
         reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
-        return Imported(reached.commit, reached.lineage.hex(), importer.records_read)
+        return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
 
     async def export(self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "") -> Exported:
         """Write the records of one commit as JSON Lines, in key order. A path is replaced only once they all are."""

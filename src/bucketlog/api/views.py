@@ -1,15 +1,20 @@
 """The records at one commit."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import chain, repeat
-from typing import Self
+from typing import Self, TypeVar
 
 from bucketlog.api.results import Record
-from bucketlog.errors import Corrupt, without_advice
+from bucketlog.errors import Corrupt, Error, without_advice
 from bucketlog.local import copy
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
+
+T = TypeVar("T")
+
+_RECORDS_BETWEEN_PAUSES = 1024
 
 
 def read_record(view: copy.View, key: str, encoded_key: bytes) -> Record:
@@ -25,8 +30,9 @@ class Scan:
     def __init__(self, batches: Iterator[Columns], commit: int, lineage: str) -> None:
         self.commit = commit
         self.lineage = lineage
-        self._batches = batches
-        self._records = chain.from_iterable(map(self._decode, batches))
+        self._batches = _all_of([batch] for batch in batches)
+        self._records = _all_of(map(partial(_records_of, commit, lineage), self._batches))
+        self._until_pause = _RECORDS_BETWEEN_PAUSES
 
     def __iter__(self) -> Iterator[Record]:
         return self._records
@@ -34,14 +40,20 @@ class Scan:
     def __next__(self) -> Record:
         return next(self._records)
 
-    async def __aiter__(self) -> AsyncIterator[Record]:
-        for batch in self._batches:
-            for record in self._decode(batch):
-                yield record
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Record:
+        if not self._until_pause:
+            self._until_pause = _RECORDS_BETWEEN_PAUSES
             await asyncio.sleep(0)  # a long scan must not hold up renewals
+        self._until_pause -= 1
+        for record in self._records:
+            return record
+        raise StopAsyncIteration
 
     def keys(self) -> Iterator[str]:
-        return chain.from_iterable(map(bytes.decode, keys) for keys, _, _ in self._batches)
+        return _all_of(map(bytes.decode, keys) for keys, _, _ in self._batches)
 
     def count(self) -> int:
         return sum(len(keys) for keys, _, _ in self._batches)
@@ -50,10 +62,27 @@ class Scan:
         """Columns of UTF-8 keys, compact JSON values and versions: the fastest way through many records."""
         return self._batches
 
-    def _decode(self, batch: Columns) -> Iterator[Record]:
-        keys, values, versions = batch
-        decoded = decode_value(b"[" + b",".join(values) + b"]")
-        return map(Record, map(bytes.decode, keys), decoded, versions, repeat(self.commit), repeat(self.lineage))
+
+def _records_of(commit: int, lineage: str, batch: Columns) -> Iterator[Record]:
+    keys, values, versions = batch
+    decoded = decode_value(b"[" + b",".join(values) + b"]")
+    return map(Record, map(bytes.decode, keys), decoded, versions, repeat(commit), repeat(lineage))
+
+
+def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
+    """Flattens. An exception, such as Ctrl-C, ends a generator for good, which must not pass for the last record."""
+    has_ended = False
+
+    def each() -> Iterator[Iterable[T]]:
+        nonlocal has_ended
+        yield from groups
+        has_ended = True
+
+    def require_end() -> None:
+        if not has_ended:
+            raise Error("This scan was interrupted, and cannot go on. Scan again, starting after its last key.")
+
+    return chain(chain.from_iterable(each()), iter(require_end, None))
 
 
 class View:

@@ -114,9 +114,20 @@ _FILES = [
         "import",
         "files.import_file",
         "Write every record of a file in one commit",
-        Option("FILE", 'JSON Lines of {"key", "value"}, or CSV; gzip or plain; - is standard input'),
-        Option("--format FORMAT", "jsonl or csv, if the name and --key do not tell", choices=["jsonl", "csv"]),
-        Option("--key COLUMN", "the CSV column that holds the keys"),
+        Option("FILE", "JSON Lines, CSV or TSV; gzip or plain; - is standard input"),
+        Option("--format FORMAT", "jsonl, csv or tsv, if the file does not tell", choices=["jsonl", "csv", "tsv"]),
+        Option("--key FIELD", 'the column or field that holds the keys; not for lines of {"key", "value"}'),
+        Option("--prefix PREFIX", "put this before every key", default=""),
+        Option("--encoding NAME", "the file's encoding if it is not UTF-8, such as cp1252 or utf-16"),
+        Option(
+            "--quoting STYLE", "none if quotes are just text, double if they enclose cells", choices=["none", "double"]
+        ),
+        Option(
+            "--duplicates WAY",
+            "refuse a repeated key (the default), or keep the last",
+            choices=["refuse", "last"],
+            default="refuse",
+        ),
         Option(
             "--type COLUMN=TYPE",
             "read a CSV column as int, float, number, bool or json; may be repeated",

@@ -23,9 +23,20 @@ async def import_file(session: Session) -> None:
                     console.note("Type the records, then Ctrl-D on a line of its own.")
             progress = stack.enter_context(console.steps())
             done = await db.import_file(
-                source, args.format, key=args.key, types=types, message=args.message, progress=progress
+                source,
+                args.format,
+                key=args.key,
+                types=types,
+                prefix=args.prefix,
+                encoding=args.encoding,
+                quoting=args.quoting,
+                duplicates=args.duplicates,
+                message=args.message,
+                progress=progress,
             )
         summary = f"Imported {text.counted(done.records, 'record')} in commit {done.commit}."
+        if done.duplicates:
+            summary += f" Left out {text.counted(done.duplicates, 'earlier record')} of the same keys."
         session.console.done(done, summary if done.records else "The file has no records, so nothing was written.")
 
 

@@ -1,13 +1,13 @@
 """One import, from its first byte to its commit."""
 
+import re
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
 from itertools import chain, islice
 from math import isqrt
-from pathlib import PurePath
-from typing import Final
+from typing import Final, TypeVar
 
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
@@ -23,14 +23,18 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import END, Writes
 from bucketlog.upkeep.folding import stoppably
-from bucketlog.upkeep.importing.csv_rows import CsvRows, read_header, require_types
+from bucketlog.upkeep.importing.csv_rows import CsvRows, read_header
 from bucketlog.upkeep.importing.json_lines import JsonLines
 from bucketlog.upkeep.importing.landing import Landing
-from bucketlog.upkeep.importing.sorting import Merge, Run, Sort, refs_of, tables_of
-from bucketlog.upkeep.importing.source import File, Source, opened
+from bucketlog.upkeep.importing.options import Options
+from bucketlog.upkeep.importing.sorting import Merge, Repeats, Run, Sort, refs_of, tables_of, tallies
+from bucketlog.upkeep.importing.source import Chunk, File, Source, opened
 from bucketlog.upkeep.importing.workers import do_jobs
 from bucketlog.upkeep.importing.workspace import Workspace, name_of, sweep_workspaces
 
+T = TypeVar("T")
+
+_JSON_START: Final = re.compile(rb'\s*(\[\s*)?\{\s*"|\s*\[\s*$')  # no header starts so
 _MERGED_VALUE_BYTES: Final = 48 << 20  # in one worker, if the largest value were next in every run
 _BLOCKS_BYTES: Final = 768 << 20  # in all workers, if each were writing a block of nothing but the largest value
 
@@ -38,24 +42,16 @@ Progress = Callable[[str, int, int], None]  # the step, and its bytes done and i
 
 
 class Importer:
-    def __init__(
-        self,
-        checkout: Checkout,
-        file: File,
-        format: str | None,
-        key: str | None,
-        types: Mapping[str, str] | None,
-        progress: Progress | None,
-    ) -> None:
+    def __init__(self, checkout: Checkout, file: File, options: Options, progress: Progress | None) -> None:
         self._checkout = checkout
         self._env = checkout.env
         self._file = file
-        self._types = require_types(types)
-        self._key_column = _key_column(file, format, key, self._types)
+        self._options = options
         self._progress = progress or (lambda step, done, total: None)
         self._workspace: Workspace | None = None
         self._chunk_ends: list[int] = []  # how much of the input had been read by each
-        self.records_read = 0
+        self.records = 0  # with distinct keys
+        self.duplicates = 0
 
     async def run(self, message: str, fences: Sequence[Fence]) -> Decision | None:
         """None if the file holds no record. Finished work outlives any failure that running again may cure."""
@@ -76,7 +72,7 @@ class Importer:
                 self._workspace.release()
 
     def _sort(self, stop: threading.Event) -> tuple[Workspace, list[Run]]:
-        with opened(self._file) as source:
+        with opened(self._file, self._options.encoding) as source:
             jobs = self._jobs(source, stop)
             firsts = list(islice(jobs, 2))
             workspace = self._workspace = self._workspace_for(firsts)
@@ -92,19 +88,42 @@ class Importer:
                         require_room(self._env, workspace.shelf.path, needed - workspace.table_bytes())
                     self._progress("reading", self._chunk_ends[len(runs)], source.size)
                     runs.append(run)
-        self.records_read = sum(run.records_read for run in runs)
-        return workspace, self._few_enough(workspace, [run for run in runs if run.ref], stop)
+        runs = self._few_enough(workspace, [run for run in runs if run.ref], stop)
+        self._count(workspace, runs, stop)
+        return workspace, runs
+
+    def _count(self, workspace: Workspace, runs: list[Run], stop: threading.Event) -> None:
+        jobs = tallies(workspace.shelf, runs, worker_count())
+        with closing(do_jobs(workspace, jobs, self._merging_workers(runs), stop)) as results:
+            repeats = Repeats.in_all(run.repeats for run in chain(runs, results))
+        read = sum(run.records_read for run in runs)
+        self.records, self.duplicates = read - repeats.count, repeats.count
+        if self.duplicates and self._options.duplicates == "refuse":
+            raise InvalidInput(
+                f"The file has {read:,} records but only {self.records:,} distinct "
+                f"{'key' if self.records == 1 else 'keys'}: {repeats.example.decode()[:80]!r}, for one, is repeated. "
+                "Nothing was imported. Choose another --key, or pass --duplicates last to keep the last of each."
+            )
 
     def _jobs(self, source: Source, stop: threading.Event) -> Iterator[Sort]:
         tuning = self._env.tuning
         chunks = source.chunks(tuning.import_chunk_lines, tuning.import_chunk_bytes, stop)
         self._progress("reading", 0, source.size)
-        layout: JsonLines | CsvRows = JsonLines()
-        if self._key_column:
-            layout, chunks = read_header(chunks, self._key_column, self._types, tuning.import_chunk_bytes)
+        layout, chunks = self._layout(chunks)
         for chunk in chunks:
             self._chunk_ends.append(source.bytes_read)
             yield Sort(layout, chunk)
+
+    def _layout(self, chunks: Iterator[Chunk]) -> tuple[JsonLines | CsvRows, Iterator[Chunk]]:
+        options, is_json = self._options, self._options.format == "jsonl"
+        if options.format is None:
+            firsts = list(islice((chunk for chunk in chunks if not chunk.data.isspace()), 1))
+            is_json = any(_JSON_START.match(chunk.data) for chunk in firsts)
+            chunks = chain(_popped(firsts), chunks)
+        if options.key and not is_json:
+            return read_header(chunks, options.key, options, self._env.tuning.import_chunk_bytes)
+        options.require_no_columns()
+        return JsonLines(options.key, options.prefix), chunks
 
     def _workspace_for(self, firsts: list[Sort]) -> Workspace:
         """A short import has nothing worth resuming, and spares the workspace of a long one that was interrupted."""
@@ -120,12 +139,11 @@ class Importer:
         """Building parts holds a batch of every run in memory, in each worker."""
         largest = max((run.largest_value for run in runs), default=1)
         most = min(self._env.tuning.import_merged_runs, _MERGED_VALUE_BYTES // largest)
-        workers = min(worker_count(), max(1, _BLOCKS_BYTES // (largest * self._env.tuning.block_records)))
         while len(runs) > most:
             width = max(2, min(most, isqrt(len(runs)) + 1))
             jobs = [Merge(runs[at : at + width]) for at in range(0, len(runs), width)]
             merged: list[Run] = []
-            with closing(do_jobs(workspace, jobs, workers, stop)) as results:
+            with closing(do_jobs(workspace, jobs, self._merging_workers(runs), stop)) as results:
                 for run in results:
                     merged.append(run)
                     self._progress("merging", Merge(merged).size, Merge(runs).size)
@@ -134,6 +152,10 @@ class Importer:
                 workspace.drop(ref for ref in refs_of(runs) if ref not in refs_of(merged))
             runs = merged
         return runs
+
+    def _merging_workers(self, runs: list[Run]) -> int:
+        largest = max((run.largest_value for run in runs), default=1)
+        return min(worker_count(), max(1, _BLOCKS_BYTES // (largest * self._env.tuning.block_records)))
 
     async def _commit(self, workspace: Workspace, runs: list[Run], message: str, fences: Sequence[Fence]) -> Decision:
         checkout, tables = self._checkout, tables_of(workspace.shelf, runs)
@@ -153,27 +175,10 @@ class Importer:
         return size <= tuning.import_commit_share * (await self._checkout.head()).index.snapshots[-1].size
 
 
-def _key_column(file: File, format: str | None, key: str | None, types: Mapping[str, str]) -> str | None:
-    """None for JSON Lines."""
-    if format not in (None, "jsonl", "csv"):
-        raise InvalidInput(f"There is no format {format!r}. Choose jsonl or csv.")
-    if format is None:
-        name = str(file if isinstance(file, str | PurePath) else getattr(file, "name", "")).lower().removesuffix(".gz")
-        is_csv = name.endswith((".csv", ".tsv")) or (key is not None and not name.endswith((".jsonl", ".ndjson")))
-        format = "csv" if is_csv else "jsonl"
-    if format == "csv" and not (key and isinstance(key, str)):
-        raise InvalidInput("CSV needs the name of the column that holds the keys: give --key COLUMN, or key=.")
-    if format == "jsonl" and (key is not None or types):
-        raise InvalidInput(
-            'A key column and types are for CSV. In JSON Lines, each line is {"key": ..., "value": ...}.'
-        )
-    return key
-
-
-def _popped(jobs: list[Sort]) -> Iterator[Sort]:
+def _popped(items: list[T]) -> Iterator[T]:
     """Without keeping their chunks in memory."""
-    while jobs:
-        yield jobs.pop(0)
+    while items:
+        yield items.pop(0)
 
 
 def _writes_of(tables: list[Table]) -> Writes:

@@ -1,11 +1,13 @@
-"""The two jobs that make runs: sorting one chunk, and merging runs when there are too many to read at once."""
+"""An import's jobs: sorting one chunk into a run, merging runs, and counting the keys that runs share."""
 
 import threading
+from collections.abc import Iterable
+from itertools import pairwise
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.local.merge import merge
+from bucketlog.local.merge import Stream, merge
 from bucketlog.local.shelf import Shelf
 from bucketlog.local.stopping import raise_if_stopped, until
 from bucketlog.local.table import Table
@@ -19,11 +21,32 @@ from bucketlog.upkeep.importing.source import Chunk
 _BATCH_RECORDS: Final = 4096
 
 
+class Repeats(Struct):
+    """The records that a later one of the same key replaces."""
+
+    count: int = 0
+    example: bytes = b""
+
+    def note(self, keys: list[bytes], seen: set[bytes]) -> None:
+        """Adds the keys to `seen`."""
+        if not self.example and (shared := seen.intersection(keys)):
+            self.example = min(shared)
+        before = len(seen)
+        seen.update(keys)
+        self.count += len(keys) - (len(seen) - before)
+
+    @classmethod
+    def in_all(cls, each: Iterable["Repeats"]) -> "Repeats":
+        found = [repeats for repeats in each if repeats.count]
+        return cls(sum(repeats.count for repeats in found), found[0].example if found else b"")
+
+
 class Run(Struct):
-    ref: PartRef | None  # None for blank lines alone
+    ref: PartRef | None  # None for blank lines alone, and from a tally
     records_read: int  # a repeated key counts each time
     record_bytes: int  # of keys and values, at most
     largest_value: int
+    repeats: Repeats
 
 
 class Sort(Struct, tag=True):
@@ -38,17 +61,22 @@ class Sort(Struct, tag=True):
 
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
         records: dict[bytes, bytes | None] = {}
-        count = size = largest = 0
+        every_key: list[bytes] = []
+        size = largest = 0
         for keys, values in self.layout.parse(self.chunk):
             raise_if_stopped(stop)
             records.update(zip(keys, values, strict=True))
-            count, size = count + len(keys), size + sum(map(len, keys)) + sum(map(len, values))
+            every_key += keys
+            size += sum(map(len, keys)) + sum(map(len, values))
             largest = max(largest, max(map(len, values), default=0))
         ordered = sorted(records)
         slices = (ordered[at : at + _BATCH_RECORDS] for at in range(0, len(ordered), _BATCH_RECORDS))
         batches = (Changes(keys, list(map(records.__getitem__, keys)), [0] * len(keys)) for keys in slices)
         table = write_run(shelf, until(stop, batches))
-        return Run(table.ref if table else None, count, size, largest)
+        repeats = Repeats(len(every_key) - len(records))
+        if repeats.count:
+            repeats.example = next(key for key in every_key if records.pop(key, None) is None)
+        return Run(table.ref if table else None, len(every_key), size, largest, repeats)
 
 
 class Merge(Struct, tag=True):
@@ -60,12 +88,53 @@ class Merge(Struct, tag=True):
 
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
         streams = [table.stream(b"", END) for table in tables_of(shelf, self.runs)]
-        table = write_run(shelf, until(stop, merge(streams)))
+        repeats = Repeats.in_all(run.repeats for run in self.runs)
+        table = write_run(shelf, until(stop, _merged(streams, repeats)))
         count, largest = sum(run.records_read for run in self.runs), max(run.largest_value for run in self.runs)
-        return Run(table.ref if table else None, count, self.size, largest)
+        return Run(table.ref if table else None, count, self.size, largest, repeats)
 
 
-Job = Sort | Merge
+class Tally(Struct, tag=True):
+    """Counts the repeats between runs, in one range of keys."""
+
+    runs: list[Run]
+    start: bytes
+    end: bytes
+    size: int
+
+    def do(self, shelf: Shelf, stop: threading.Event) -> Run:
+        streams, repeats = [table.stream(self.start, self.end) for table in tables_of(shelf, self.runs)], Repeats()
+        for _ in until(stop, _merged(streams, repeats)):
+            pass
+        return Run(None, 0, 0, 0, repeats)
+
+
+Job = Sort | Merge | Tally
+
+
+def tallies(shelf: Shelf, runs: list[Run], most: int) -> list[Tally]:
+    """None are needed where no two runs overlap, as when the file was in key order."""
+    refs = sorted(refs_of(runs), key=lambda ref: ref.first)
+    if all(low.last < high.first for low, high in pairwise(refs)):
+        return []
+    marks = sorted({key for table in tables_of(shelf, runs) for key in table.root.last_keys})
+    step = len(marks) // most + 1
+    bounds = [b"", *marks[step::step], END]
+    return [Tally(runs, start, end, Merge(runs).size // (len(bounds) - 1)) for start, end in pairwise(bounds)]
+
+
+def _merged(streams: list[Stream], repeats: Repeats) -> Stream:
+    """A merge gives out a key only once every stream has reached it, so its repeats are all held at one time."""
+    held: set[bytes] = set()
+
+    def watched(stream: Stream) -> Stream:
+        for batch in stream:
+            repeats.note(batch.keys, held)
+            yield batch
+
+    for batch in merge(map(watched, streams)):
+        held.difference_update(batch.keys)
+        yield batch
 
 
 def refs_of(runs: list[Run]) -> list[PartRef]:

@@ -1,14 +1,17 @@
-"""Reads a file or stream, gzipped or not, as chunks of whole lines."""
+"""Reads a file or stream, gzipped or not, as chunks of whole lines in UTF-8."""
 
 import gzip
 import io
 import os
+import re
 import stat
 import threading
 import zlib
-from codecs import BOM_UTF8
+from codecs import BOM_UTF8, getincrementaldecoder
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import chain
 from typing import IO, Any, Final
 
 from msgspec import Struct
@@ -22,6 +25,9 @@ File = str | os.PathLike[str] | IO[bytes]
 MAX_LINE_BYTES: Final = 8 * MAX_VALUE_BYTES  # room for the largest value with every character escaped
 _BLOCK_BYTES: Final = 1 << 20
 _GZIP_MAGIC: Final = b"\x1f\x8b"
+_NAME_THE_ENCODING: Final = (
+    "Name the file's encoding with --encoding, such as cp1252 for Excel's CSV or utf-16 for its Unicode text"
+)
 
 
 class Chunk(Struct, array_like=True):
@@ -43,14 +49,15 @@ def text_of(data: bytes, first_line: int) -> str:
         return data.decode()
     except UnicodeDecodeError as error:
         line = first_line + data.count(b"\n", 0, error.start)
-        raise BadLine(line, "This is not UTF-8 text. Save the file as UTF-8") from None
+        raise BadLine(line, f"This is not UTF-8 text. {_NAME_THE_ENCODING}") from None
 
 
 class Source(io.RawIOBase):
     """Counts what it reads, and can look at the start of a stream that cannot seek."""
 
-    def __init__(self, stream: IO[bytes]) -> None:
+    def __init__(self, stream: IO[bytes], encoding: str | None) -> None:
         self._stream = stream
+        self._encoding = encoding
         self._ahead = b""
         self.bytes_read = 0
         self.size = 0  # 0 if unknown
@@ -93,21 +100,56 @@ class Source(io.RawIOBase):
             yield Chunk(first_line, _drain(held))
 
     def _blocks(self) -> Iterator[bytes]:
-        """Without a byte-order mark, and with every line ending as a line feed."""
+        """In UTF-8 with no byte-order mark, and with a line feed at the end of each line."""
         try:
             while len(self._ahead) < len(_GZIP_MAGIC) and (more := self._stream.read(1)):
                 self._ahead += more
             buffered = io.BufferedReader(self)
             reader = gzip.GzipFile(fileobj=buffered) if self._ahead == _GZIP_MAGIC else buffered
-            block, after_return = reader.read(_BLOCK_BYTES).removeprefix(BOM_UTF8), False
-            while block:
-                rest = block.removeprefix(b"\n") if after_return else block
-                yield rest.replace(b"\r\n", b"\n").replace(b"\r", b"\n") if b"\r" in rest else rest
-                block, after_return = reader.read(_BLOCK_BYTES), block.endswith(b"\r")
+            blocks: Iterator[bytes] = iter(partial(reader.read, _BLOCK_BYTES), b"")
+            if self._encoding:
+                blocks = _recoded(blocks, self._encoding)
+            first = next(blocks, b"").removeprefix(BOM_UTF8)
+            yield from _with_line_feeds(chain([first], blocks))
         except (EOFError, zlib.error, gzip.BadGzipFile) as error:
             raise InvalidInput(f"The gzip data is damaged or cut short ({error}). Nothing was imported.") from error
         except OSError as error:
             raise InvalidInput(f"Could not read the input: {error.strerror or error}. Nothing was imported.") from error
+
+
+def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:
+    decoder, line = getincrementaldecoder(encoding)(), 1
+    for block in chain(blocks, [b""]):
+        state = decoder.getstate()
+        try:
+            data = decoder.decode(block, final=not block).encode()
+        except UnicodeError as error:
+            if isinstance(error, UnicodeDecodeError):
+                decoder.setstate(state)
+                with suppress(UnicodeError):
+                    line += decoder.decode(block[: max(0, len(block) - len(error.object) + error.start)]).count("\n")
+            raise BadLine(line, f"This is not {encoding} text ({error}). {_NAME_THE_ENCODING}") from None
+        line += data.count(b"\n")
+        yield data
+
+
+def _with_line_feeds(blocks: Iterator[bytes]) -> Iterator[bytes]:
+    """A carriage return may be part of a cell, so it ends lines only in a file whose first line ends so."""
+    for block in blocks:
+        if block.endswith(b"\r"):
+            block += next(blocks, b"")
+        if ending := re.search(rb"\r{0,2}\n|\r", block):
+            break
+        yield block
+    else:
+        return
+    after_return = False
+    for part in chain([block], blocks):
+        if ending[0] == b"\r":
+            yield (part.removeprefix(b"\n") if after_return else part).replace(b"\r\n", b"\n").replace(b"\r", b"\n")
+            after_return = part.endswith(b"\r")
+        else:
+            yield part
 
 
 def _drain(pieces: list[bytes]) -> bytes:
@@ -122,15 +164,15 @@ def require_binary(stream: object, method: str) -> None:
 
 
 @contextmanager
-def opened(file: File) -> Iterator[Source]:
+def opened(file: File, encoding: str | None) -> Iterator[Source]:
     """A stream of the caller's stays open."""
     if not isinstance(file, str | os.PathLike):
         require_binary(file, "read")
-        yield Source(file)
+        yield Source(file, encoding)
         return
     try:
         stream = open(file, "rb")  # noqa: SIM115
     except OSError as error:
         raise InvalidInput(f"Could not read {os.fspath(file)}: {error.strerror}. Check the path.") from error
     with stream:
-        yield Source(stream)
+        yield Source(stream, encoding)

@@ -1,0 +1,40 @@
+"""A scan that is interrupted never seems to have ended."""
+
+import asyncio
+
+import pytest
+
+from bucketlog import Error, Scan
+
+
+def batch(start, count):
+    return [b"%05d" % n for n in range(start, start + count)], [b"1"] * count, [1] * count
+
+
+@pytest.mark.parametrize("read", [iter, Scan.keys, Scan.raw_batches])
+def test_reading_on_after_ctrl_c_raises(read):
+    def batches():
+        yield batch(0, 1)
+        raise KeyboardInterrupt
+
+    scan = Scan(batches(), 1, "")
+    with pytest.raises(KeyboardInterrupt):
+        list(items := read(scan))
+    for again in lambda: next(items), lambda: next(items), scan.count:
+        with pytest.raises(Error, match="interrupted"):
+            again()
+
+
+async def test_a_cancelled_async_scan_goes_on_where_it_was():
+    records, keys = aiter(Scan(iter([batch(0, 2000), batch(2000, 2000)]), 1, "")), []
+
+    async def read():
+        async for record in records:
+            keys.append(record.key)
+
+    reading = asyncio.create_task(read())
+    await asyncio.sleep(0)
+    assert reading.cancel()
+    await asyncio.wait([reading])
+    await read()
+    assert keys == [f"{n:05}" for n in range(4000)]
