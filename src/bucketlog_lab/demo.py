@@ -8,14 +8,17 @@ from collections import Counter
 
 import msgspec
 
-from bucketlog_lab.bench import command, rig
+from bucketlog_lab.bench import command
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.harness import add_arguments as add_harness_arguments
 from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs, result_key
+from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig
 from bucketlog_lab.bench.trial import Members, Scenario, run_trial
 from bucketlog_lab.fleet import FleetError
+from bucketlog_lab.fleet.harness import count, explaining_failure
 from bucketlog_lab.store import Fault
 
 JOBS_A_RUNNER = 4
@@ -36,12 +39,12 @@ printf '{{"put": {{"{result_key("%s")}": %s}}}}' "$BUCKETLOG_JOB_ID" "$BUCKETLOG
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--checkouts", type=rig.count, default=20, help="processes (%(default)s)")
-    rig.add_arguments(parser, many_hosts=False)
+    parser.add_argument("--checkouts", type=count, default=20, help="processes (%(default)s)")
+    add_harness_arguments(parser, many_hosts=False)
 
 
 def run(args: argparse.Namespace) -> int:
-    return command.explaining_failure(lambda: command.measure("demo", sys.modules[__name__], args))
+    return explaining_failure(lambda: command.measure("demo", sys.modules[__name__], args))
 
 
 def runners(checkouts: int) -> int:
@@ -78,22 +81,22 @@ async def act(actor: Actor) -> None:
             await actor.db.work(concurrency=1, ttl=TTL_S, until_idle=True)
 
 
-def read_starts(bench: Rig) -> list[Start]:
-    with open(bench.record.options["starts_path"]) as file:
+def read_starts(harness: BenchHarness) -> list[Start]:
+    with open(harness.options["starts_path"]) as file:
         lines = [line.split() for line in file if line.endswith("\n")]
     return [Start(job, int(generation), int(runner)) for job, generation, runner in lines]
 
 
-def make_trouble(bench: Rig, members: Members) -> None:
+def make_trouble(harness: BenchHarness, members: Members) -> None:
     """Strikes the first runners to start a job, so each is in the middle of one."""
-    start, each = bench.record.start, max(1, runners(len(members)) // 7)
+    start, each = harness.record.start, max(1, runners(len(members)) // 7)
     killed: list[int] = []
     paused: list[int] = []
     while len(paused) < each:
-        if bench.hosts.now() > start + GIVE_UP_S / 4:
+        if harness.hosts.now() > start + GIVE_UP_S / 4:
             raise FleetError("The runners started no jobs.")
-        bench.hosts.sleep_until(bench.hosts.now() + 0.05)
-        for runner in (started.runner for started in read_starts(bench)):
+        harness.hosts.sleep_until(harness.hosts.now() + 0.05)
+        for runner in (started.runner for started in read_starts(harness)):
             if runner in killed + paused or len(paused) == each:
                 continue
             if len(killed) < each:
@@ -102,32 +105,36 @@ def make_trouble(bench: Rig, members: Members) -> None:
             else:
                 paused.append(runner)
                 members[runner].pause()
-    wake_at = bench.hosts.now() + PAUSE_S
-    bench.struck |= dict.fromkeys(killed, "kill") | dict.fromkeys(paused, "pause")
-    bench.say(f"killed {each} and paused {each} of the runners, each in the middle of a job")
+    wake_at = harness.hosts.now() + PAUSE_S
+    harness.struck |= dict.fromkeys(killed, "kill") | dict.fromkeys(paused, "pause")
+    harness.say(f"killed {each} and paused {each} of the runners, each in the middle of a job")
 
-    bench.hosts.sleep_until(start + THROTTLE_FROM_S)
-    bench.say(f"throttling {THROTTLED_SHARE:.0%} of requests")
-    bench.store.add_fault(Fault("slow_down", probability=THROTTLED_SHARE))
-    bench.hosts.sleep_until(start + THROTTLE_UNTIL_S)
-    bench.store.clear_faults()
-    bench.hosts.sleep_until(wake_at)
-    bench.say("the store is well again, and the paused runners wake with their leases gone")
+    harness.hosts.sleep_until(start + THROTTLE_FROM_S)
+    harness.say(f"throttling {THROTTLED_SHARE:.0%} of requests")
+    harness.store.add_fault(Fault("slow_down", probability=THROTTLED_SHARE))
+    harness.hosts.sleep_until(start + THROTTLE_UNTIL_S)
+    harness.store.clear_faults()
+    harness.hosts.sleep_until(wake_at)
+    harness.say("the store is well again, and the paused runners wake with their leases gone")
     for runner in paused:
         members[runner].resume()
 
 
-def measure(bench: Rig) -> None:
-    if bench.args.checkouts < MIN_CHECKOUTS:
+def measure(harness: BenchHarness) -> None:
+    if harness.args.checkouts < MIN_CHECKOUTS:
         raise FleetError(f"The demo kills and pauses runners, so it needs --checkouts {MIN_CHECKOUTS} or more.")
-    starts_path = bench.folder / f"starts-{bench.record.run}"
+    starts_path = harness.folder / f"starts-{harness.run}"
     starts_path.touch()
-    bench.record.options["starts_path"] = str(starts_path)
+    harness.options["starts_path"] = str(starts_path)
     scenario = Scenario(
-        checkouts=bench.args.checkouts, prepare=prepare, act=act, during=make_trouble, give_up_s=GIVE_UP_S
+        layout=Layout.reference(harness.args.checkouts),
+        prepare=prepare,
+        act=act,
+        during=make_trouble,
+        give_up_s=GIVE_UP_S,
     )
-    run_trial(bench, scenario)
-    bench.record.notes["starts"] = read_starts(bench)
+    run_trial(harness, scenario)
+    harness.record.notes["starts"] = read_starts(harness)
 
 
 def report(results: Results) -> Report:

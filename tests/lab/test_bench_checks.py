@@ -12,6 +12,7 @@ from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs, result_k
 from bucketlog_lab.bench.records import Audit, HostRecord, Outcome, Read, Results, Trace, Write
 from bucketlog_lab.bench.report import Report, quantile
 from bucketlog_lab.bench.visibility import Visibility
+from bucketlog_lab.store.control import Clock
 
 
 def honest_run():
@@ -109,7 +110,7 @@ def test_a_job_needs_one_result_from_its_last_start(generations, complaint):
 
 def test_a_killed_members_writes_are_read_back(tmp_path, monkeypatch):
     path = tmp_path / "writes"
-    actor = Actor(Role(3, "", "run", 1, {"seed": 0}, "", "", 1, 1, 0, str(path)))
+    actor = Actor(Role(3, "", "run", 1, {"seed": 0}, "", "", 1, 1, Clock(0, 0, 0), str(path)))
     actor.may_be_killed = True
     with actor.writing(Write(3, 0.0, {"a": 1})) as write:
         write.commit = 11

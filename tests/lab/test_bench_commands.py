@@ -3,13 +3,16 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
+import sysconfig
 from pathlib import Path
 
 import pytest
 
+import bucketlog
 from bucketlog_lab.bench.workloads import WORKLOADS
 
 LAB = [sys.executable, "-m", "bucketlog_lab"]
@@ -25,6 +28,17 @@ RUNS = {
     "transact": "--writers 3 --seconds 1",
     "one-shot": "--writers 2 --commits 4",
     "big-commit": "--writers 2 --seconds 2 --big-records 3000",
+    "big-commit --by transact": "--writers 2 --seconds 1 --rate 5 --big-records 300",
+    "big-commit --by import": "--writers 2 --seconds 1 --rate 5 --big-records 300",
+    "transfers": "--writers 3 --seconds 1 --accounts 4",
+    "guests --kind far": "--writers 2 --guests 1 --seconds 1 --gap-s 0.05",
+    "guests --kind slow": "--writers 2 --guests 1 --seconds 1 --gap-s 0.05",
+    "guests --kind exiting": "--writers 2 --guests 2 --seconds 1 --gap-s 0.05",
+    "gathered": "--puts 300",
+    "many-leases": "--leases 20 --hold-s 0.1",
+    "idle-start": "--checkouts 4 --jobs 2 --lead-in-s 0.5",
+    "midnight": "--checkouts 4 --jobs 3 --job-s 0.1 --lead-in-s 0.5 --notice-s 8",
+    "held-leases": "--checkouts 3 --seconds 1 --lead-in-s 1",
     "herd": "--checkouts 3 --commits 100",
 }
 
@@ -41,10 +55,33 @@ def figures(*arguments):
 
 @pytest.mark.parametrize("workload", RUNS)
 def test_a_small_run_passes_its_checks(workload):
-    assert workload in WORKLOADS
-    run = figures("bench", workload, *RUNS[workload].split(), *SMALL)
+    assert workload.split()[0] in WORKLOADS
+    run = figures("bench", *workload.split(), *RUNS[workload].split(), *SMALL)
     assert run["passed"] and run["reads_checked"] > 0 and sum(run["requests"].values()) > 0
-    assert workload == "herd" or run["saved"] > 0
+    assert workload == "herd" or run.get("saved", run.get("jobs_done")) > 0
+
+
+def test_the_reference_fleet_is_the_default_and_its_figures_add_up_by_site():
+    run = figures("bench", "everyday", "--checkouts=10", "--seconds=3", "--rate=10", "--records=500", "--seed=1")
+    sites = "cloud", "office", "far"
+    for figure in "saved", "bytes_out", "monthly_dollars":
+        assert sum(run[f"{site}_{figure}"] for site in sites) == pytest.approx(run[figure], abs=0.05)
+    assert run["far_saved_p50_s"] >= 0.2 and run["from_far_visible_p50_s"] >= 0.1
+    assert run["cloud_monthly_transfer_dollars"] == 0
+    laptops_gb_a_month = 3 * run["laptop_kb_per_s"] * 30 * 86_400 / 1e6
+    assert run["monthly_transfer_dollars"] == pytest.approx(0.09 * laptops_gb_a_month, abs=0.02) != 0
+    assert all(run[f"{site}_machine_cpu_ms"] > 0 for site in sites)
+
+
+def test_another_installation_is_measured_by_this_lab(tmp_path):
+    """Its own lab is broken, so it cannot be the one that ran."""
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "venv"], check=True)
+    [packages] = (tmp_path / "venv").glob("lib/*/site-packages")
+    shutil.copytree(Path(bucketlog.__file__).parent, packages / "bucketlog")
+    (packages / "bucketlog_lab.py").write_text("raise SystemExit('the wrong lab')")
+    (packages / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
+    run = figures("bench", "burst", "--checkouts=3", f"--python={tmp_path}/venv/bin/python", *SMALL)
+    assert run["passed"] and run["product"] == str(packages / "bucketlog")
 
 
 def test_readers_see_every_commit_with_its_value():

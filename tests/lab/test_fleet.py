@@ -1,3 +1,5 @@
+import http.client
+import json
 import os
 import signal
 import subprocess
@@ -11,6 +13,8 @@ import pytest
 from waiting import readable
 
 from bucketlog_lab.fleet import Fleet, FleetError, Hosts
+from bucketlog_lab.store import StoreControl
+from bucketlog_lab.store.control import Clock
 
 HARNESS = """
 import time, lab_members
@@ -40,6 +44,12 @@ def test_each_member_is_a_process_with_only_its_own_credentials(fleet):
     answers = fleet.map(lab_members.describe, launches, at_once=2, timeout_s=60)
     assert {answer["argument"]: answer["key"] for answer in answers} == {n: f"key-{n}" for n in range(5)} | {5: None}
     assert len({answer["pid"] for answer in answers}) == 6
+
+
+def test_a_member_runs_as_a_users_program_does(fleet):
+    program = "import asyncio, json, bucketlog, lab_members as m; print(json.dumps(asyncio.run(m.surroundings(0, 0))))"
+    users = json.loads(subprocess.check_output([sys.executable, "-c", program]))
+    assert fleet.map(lab_members.surroundings, [(None, {})], 1, 60) == [users]
 
 
 def test_a_members_exception_reaches_the_harness(fleet):
@@ -92,19 +102,39 @@ def test_members_end_with_their_harness_even_if_paused(ending):
 
 def test_hosts_meet_in_the_store_without_being_counted(store, url):
     def host(index):
-        hosts = Hosts(store, url, index, 3)
+        hosts = Hosts(store.endpoint, url, index, 3)
         hosts.measure_clock()
-        assert abs(hosts.clock_offset_s) <= hosts.clock_error_s  # one machine, so the true offset is 0
+        assert abs(hosts.clock.offset_s) <= hosts.clock.error_s  # one machine, so the true offset is 0
         return hosts.exchange(index), hosts.exchange(-index)
 
     with ThreadPoolExecutor(3) as pool:
         assert list(pool.map(host, range(3))) == [([0, 1, 2], [0, -1, -2])] * 3
     assert store.stats().requests() == 0
     with pytest.raises(FleetError, match="new --run"):
-        Hosts(store, url, 0, 3)
+        Hosts(store.endpoint, url, 0, 3)
+
+
+def test_the_start_allows_for_the_furthest_host_which_reads_only_the_decision(store, url, monkeypatch):
+    hosts = [Hosts(store.endpoint, url, index, 8) for index in range(8)]
+    far, keys_read = hosts[-1]._store, set()
+    monkeypatch.setattr(far, "clock", lambda: Clock(0, 1.5, 0))
+    monkeypatch.setattr(far, "read", lambda key: keys_read.add(key) or StoreControl.read(far, key))
+    began = time.monotonic()
+    with ThreadPoolExecutor(8) as pool:
+        starts = list(pool.map(lambda host: host.agree_on_start(commit=host.index, delay_s=5), hosts))
+    assert starts == [starts[0]] * 8 and starts[0].commit == 7
+    assert starts[0].at > began + 5 + 4 * 3.0  # hearing takes it up to four round trips
+    assert keys_read <= {f"{url}/start-decided", f"{url}/abandoned"}
+
+
+def test_a_slow_handshake_does_not_skew_the_clock(store, monkeypatch):
+    connect = http.client.HTTPConnection.connect
+    monkeypatch.setattr(http.client.HTTPConnection, "connect", lambda self: time.sleep(2) or connect(self))
+    clock = store.clock()
+    assert abs(clock.offset_s) <= clock.error_s < 1
 
 
 def test_a_host_that_gives_up_releases_the_others(store, url):
-    Hosts(store, url, 1, 2).abandon("out of memory")
+    Hosts(store.endpoint, url, 1, 2).abandon("out of memory")
     with pytest.raises(FleetError, match="Host 1 gave up: out of memory"):
-        Hosts(store, url, 0, 2).exchange()
+        Hosts(store.endpoint, url, 0, 2).exchange()

@@ -6,6 +6,7 @@ import itertools
 import os
 import pkgutil
 import random
+import resource
 import signal
 import time
 from collections.abc import Iterator
@@ -14,11 +15,12 @@ from typing import Any
 
 import msgspec
 
-from bucketlog import aio, errors
-from bucketlog.api.results import Position
+import bucketlog
+from bucketlog import Position, aio
 from bucketlog_lab.bench import dataset
 from bucketlog_lab.bench.records import Changes, Outcome, Read, Trace, Write
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.store.control import Clock
 
 READ_INTERVAL_S = 4.0  # mean, between one follower's sampled reads
 SEEDED_READ_SHARE = 0.25
@@ -37,7 +39,7 @@ class Role(msgspec.Struct):
     act: str
     give_up_s: float
     settle_s: float
-    clock_offset_s: float
+    clock: Clock
     writes_path: str  # where writes are noted for a process that may not live to report them
 
 
@@ -48,6 +50,7 @@ class Actor:
         self.index = role.member
         self.run = role.run
         self.options = role.options
+        self.clock = role.clock
         self.checkout = Path(role.checkout)
         self.random = random.Random(f"{role.options['seed']}/{role.member}")
         self.trace = Trace(role.member)
@@ -64,7 +67,7 @@ class Actor:
         self._serials = itertools.count()
 
     def now(self) -> float:
-        return time.monotonic() + self._role.clock_offset_s
+        return time.monotonic() + self.clock.offset_s
 
     async def sleep_until(self, seconds_from_start: float) -> None:
         await asyncio.sleep(self.start + seconds_from_start - self.now())
@@ -95,7 +98,7 @@ class Actor:
         floor = self._floor
         try:
             record = await self.db.get(key)
-        except errors.Unavailable:
+        except bucketlog.Unavailable:
             return None
         value = record.value if record.exists else None
         read = Read(key, value, record.version, record.commit, floor, seeded_number)
@@ -138,11 +141,11 @@ class Actor:
         try:
             yield write
             write.outcome = Outcome.SAVED
-        except errors.Conflict:
+        except bucketlog.Conflict:
             write.outcome = Outcome.REFUSED
-        except errors.Unavailable:
+        except (bucketlog.Unavailable, bucketlog.LeaseLost):
             write.outcome = Outcome.UNAVAILABLE
-        except errors.OutcomeUnknown:
+        except bucketlog.OutcomeUnknown:
             write.outcome = Outcome.UNKNOWN
         write.returned = self.now()
         write.shown_after = self.db.position.commit if self._is_open else write.commit
@@ -160,13 +163,15 @@ class Actor:
     async def play(self, link: Link) -> Trace:
         """The steps match those of `run_trial`."""
         await pkgutil.resolve_name(self._role.prepare)(self)
-        self.start, self._role.clock_offset_s = await link.ask()
+        self.start, self.clock = msgspec.convert(await link.ask(), tuple[float, Clock])
         await self.sleep_until(0)
+        self.trace.late_s = self.now() - self.start
         cpu_before_s = time.process_time()
         await self._act()
         last_commit = await link.ask(max((write.commit for write in self.trace.writes), default=0))
         await self._wait_to_show(last_commit)
         self.trace.cpu_s = time.process_time() - cpu_before_s
+        self.trace.peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1.024e-3
         await link.ask()
         self.trace.shown_commits = [commit for commit, _ in self._shown]
         self.trace.shown_ms = [round(1000 * (moment - self.start)) for _, moment in self._shown]

@@ -6,12 +6,11 @@ from typing import Any
 
 import msgspec
 
-from bucketlog import aio
-from bucketlog.upkeep.events import Change
+from bucketlog import Change, aio
 from bucketlog_lab.bench.actor import ending_of
 from bucketlog_lab.bench.dataset import BUSY_AREA, Checksum, Seed
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Audit, Changes
-from bucketlog_lab.bench.rig import Rig
 from bucketlog_lab.fleet import Link
 
 WHOLE_SCAN_RECORDS = 2_000_000
@@ -25,13 +24,13 @@ class Order(msgspec.Struct):
     claimed_path: str  # the commits that writers were told were theirs
 
 
-def take(rig: Rig, seed: Seed) -> None:
-    claimed = rig.hosts.exchange(sorted(write.commit for trace in rig.record.traces for write in trace.writes))
-    if rig.hosts.leads:
-        with tempfile.TemporaryDirectory(dir=rig.folder) as scratch:
-            order = Order(rig.url, f"{scratch}/checkout", seed, rig.record.first_commit, f"{scratch}/claimed")
+def take(harness: BenchHarness, seed: Seed) -> None:
+    claimed = harness.hosts.exchange(sorted(write.commit for trace in harness.record.traces for write in trace.writes))
+    if harness.hosts.leads:
+        with tempfile.TemporaryDirectory(dir=harness.folder) as scratch:
+            order = Order(harness.url, f"{scratch}/checkout", seed, harness.record.first_commit, f"{scratch}/claimed")
             Path(order.claimed_path).write_bytes(msgspec.json.encode([commit for host in claimed for commit in host]))
-            rig.record.audit = msgspec.convert(rig.call(_audit, order, cache=Path(scratch, "cache")), Audit)
+            harness.record.audit = msgspec.convert(harness.call(_audit, order, cache=Path(scratch, "cache")), Audit)
 
 
 async def _audit(_: Link, argument: Any) -> Audit:

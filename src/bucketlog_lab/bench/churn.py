@@ -10,9 +10,10 @@ import msgspec
 
 from bucketlog import aio
 from bucketlog_lab.bench.dataset import AREAS, Checksum, Seed, run_key, seeded_record, written_value
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import CORES, SET_UP_TIMEOUT_S, Rig
 from bucketlog_lab.fleet import FleetError, Link
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S
 
 CHANGES_A_COMMIT = 500
 COMMITS_AT_ONCE = 4
@@ -37,15 +38,15 @@ class Contents(msgspec.Struct):
     written: Checksum  # the keys of this run
 
 
-def require_one_host(rig: Rig) -> None:
-    if rig.args.hosts > 1:
+def require_one_host(harness: BenchHarness) -> None:
+    if harness.args.hosts > 1:
         raise FleetError("This workload runs on one host.")
 
 
-def write_changes(rig: Rig, checkout: Path, churn: Churn) -> Checksum:
+def write_changes(harness: BenchHarness, checkout: Path, churn: Churn) -> Checksum:
     """With no upkeep, so that they all come after the newest snapshot."""
-    rig.say(f"writing {churn.changes:,} changes")
-    return Checksum(*rig.call(_write, (str(checkout), churn)))
+    harness.say(f"writing {churn.changes:,} changes")
+    return Checksum(*harness.call(_write, (str(checkout), churn)))
 
 
 async def _write(_: Link, task: tuple[str, Any]) -> Checksum:
@@ -66,26 +67,28 @@ async def _write(_: Link, task: tuple[str, Any]) -> Checksum:
     return written
 
 
-def check_contents(rig: Rig, checkout: Path, seed: Seed, written: Checksum | None = None) -> None:
+def check_contents(harness: BenchHarness, checkout: Path, seed: Seed, written: Checksum | None = None) -> None:
     """Reads every record of the local copy as it is. A difference goes to the notes' "problems"."""
-    rig.say("checking every record")
+    harness.say("checking every record")
     seeded, found = Checksum(), Checksum()
     bounds = ["", *AREAS[1:], None]
-    tasks = [(str(checkout), *bounds[n : n + 2], seed.commit, rig.record.run) for n in range(len(AREAS))]
-    launches = [(task, rig.environ("harness")) for task in tasks]
-    for area in rig.fleet.map(_read_area, launches, CORES, SET_UP_TIMEOUT_S):
+    tasks = [(str(checkout), *bounds[n : n + 2], seed.commit, harness.run) for n in range(len(AREAS))]
+    launches = [(task, harness.environ("harness")) for task in tasks]
+    for area in harness.fleet.map(_read_area, launches, CORES, SET_UP_TIMEOUT_S):
         contents = msgspec.convert(area, Contents)
         seeded.merge(contents.seeded)
         found.merge(contents.written)
-    rig.record.notes["records_checked"] = rig.record.notes.get("records_checked", 0) + seeded.count + found.count
+    harness.record.notes["records_checked"] = (
+        harness.record.notes.get("records_checked", 0) + seeded.count + found.count
+    )
     if seeded != seed.everything:
-        note_problem(rig, f"{checkout.name} holds other records ({seeded.count:,}) than were seeded")
+        note_problem(harness, f"{checkout.name} holds other records ({seeded.count:,}) than were seeded")
     if found != (written or Checksum()):
-        note_problem(rig, f"{checkout.name} holds other records ({found.count:,}) than this run wrote")
+        note_problem(harness, f"{checkout.name} holds other records ({found.count:,}) than this run wrote")
 
 
-def note_problem(rig: Rig, problem: str) -> None:
-    rig.record.notes.setdefault("problems", []).append(problem)
+def note_problem(harness: BenchHarness, problem: str) -> None:
+    harness.record.notes.setdefault("problems", []).append(problem)
 
 
 async def _read_area(_: Link, task: tuple[str, str, str | None, int, str]) -> Contents:

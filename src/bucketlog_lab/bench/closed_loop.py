@@ -2,13 +2,15 @@
 
 import argparse
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Outcome, Write
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.rig import Rig, count
 from bucketlog_lab.bench.trial import Scenario, Step, run_trial
+from bucketlog_lab.fleet.harness import count
 
 FINISH_S = 60.0  # for the commits under way when the time is up
 SLICE_S = 5
@@ -34,26 +36,30 @@ async def commit_blindly(actor: Actor) -> None:
     await repeat(actor, lambda: actor.commit(actor.three_records()))
 
 
-def run(rig: Rig, checkouts: int, act: Step) -> None:
-    run_trial(rig, Scenario(checkouts=checkouts, act=act, give_up_s=rig.args.seconds + FINISH_S))
+def run(harness: BenchHarness, checkouts: int, act: Step) -> None:
+    run_trial(harness, Scenario(layout=Layout.reference(checkouts), act=act, give_up_s=harness.args.seconds + FINISH_S))
 
 
-def add_rate(report: Report, writers: int) -> list[Write]:
-    """Counts the commits saved inside the time, and returns them. The waits also cover those that ended later."""
+def add_rate(report: Report, writers: Sequence[int]) -> None:
+    """Counts the commits saved inside the time. The waits also cover those that ended later."""
     results = report.results
     seconds = results.options["seconds"]
-    in_time = [w for w in results.writes if w.outcome is Outcome.SAVED and w.returned <= results.lead.start + seconds]
+
+    def is_in_time(write: Write) -> bool:
+        return write.outcome is Outcome.SAVED and write.returned <= results.lead.start + seconds
+
+    in_time = list(filter(is_in_time, results.writes))
     report.add_outcomes()
-    rate = len(in_time) / seconds
-    report.add("rate", f"{rate:,.1f} commits a second", commits_per_s=rate)
+    for row, prefix, own in report.by_site("rate", results.writes):
+        rate = sum(map(is_in_time, own)) / seconds
+        report.add(row, f"{rate:,.1f} commits a second", **{f"{prefix}commits_per_s": rate})
     if seconds >= 2 * SLICE_S:  # a mean hides a stall
         by_slice = Counter((write.returned - results.lead.start) // SLICE_S for write in in_time)
         rates = [round(by_slice[number] / SLICE_S) for number in range(seconds // SLICE_S)]
         report.add(f"  each {SLICE_S} s", " ".join(f"{rate:,}" for rate in rates), rates=rates)
     report.add_waits(results.writes)
-    if writers > 1:
+    if len(writers) > 1:
         by_writer = Counter(write.member for write in in_time)
-        shares = [by_writer[writer] for writer in range(writers)]
+        shares = [by_writer[writer] for writer in writers]
         text = f"commits a writer: least {min(shares):,}, median {quantile(shares, 0.5):,}, most {max(shares):,}"
         report.add("fairness", text, starved=shares.count(0), least=min(shares), most=max(shares))
-    return in_time

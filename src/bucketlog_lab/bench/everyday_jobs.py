@@ -6,8 +6,7 @@ import math
 import random
 from typing import Any
 
-from bucketlog.jobs.control import WorkControl
-from bucketlog.jobs.model import RunningJob
+from bucketlog import RunningJob, WorkControl
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.job_starts import Start
 

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import subprocess
-import sysconfig
 import tempfile
 import threading
 import time
@@ -16,7 +15,6 @@ from msgspec import Struct
 from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.machine import isolated
 
-BUCKETLOG = Path(sysconfig.get_path("scripts"), "bucketlog")
 SAMPLE_S = 0.05
 
 

@@ -12,18 +12,14 @@ from typing import Any, Literal
 
 import msgspec
 
-from bucketlog.api.base import checkout_of
-from bucketlog.errors import OutcomeUnknown, Unavailable
-from bucketlog.jobs.control import WorkControl
-from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.model import RunningJob, Submission
-from bucketlog.leases.grants import Terms
-from bucketlog.protocol.names import HEARTBEATS
+from bucketlog import JobDefinition, OutcomeUnknown, RunningJob, Unavailable, WorkControl
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_starts import Start
+from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig, count
 from bucketlog_lab.bench.trial import Members, Scenario, Step, run_trial
+from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
 
 LOOK_S = 1.0
@@ -32,7 +28,7 @@ Body = Callable[[RunningJob], Awaitable[None]]
 
 
 class Note(msgspec.Struct, array_like=True, gc=False):
-    kind: Literal["submit", "claim", "start", "end", "cut", "kill", "pause", "watch", "leave"]
+    kind: Literal["submit", "start", "end", "cut", "kill", "pause", "leave"]
     at: float  # seconds from the start of the trial
     member: int
     job: str = ""
@@ -106,7 +102,7 @@ class Hand:
             await self.wait_for_notice(self._over_id)
 
     async def submit(self, numbers: range) -> list[str]:
-        jobs: list[Submission] = [{"name": self.name, "id": f"{self.actor.run}-{n}", "args": n} for n in numbers]
+        jobs: list[Any] = [{"name": self.name, "id": f"{self.actor.run}-{n}", "args": n} for n in numbers]
         self.note("submit", f"{self.actor.run}-{numbers[0]}")
         await self._insist(lambda: self.actor.db.commit(submit=jobs))
         return [str(job["id"]) for job in jobs]
@@ -132,7 +128,6 @@ class Hand:
         await self.post_notice(self._over_id)
 
     async def _work(self, definitions: Mapping[str, JobDefinition]) -> None:
-        self._count_claims_and_watching()
         control = WorkControl()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.actor.db.work(definitions, ttl=self.actor.options["ttl"], control=control))
@@ -148,42 +143,15 @@ class Hand:
             except (Unavailable, OutcomeUnknown):
                 await asyncio.sleep(LOOK_S)
 
-    def _count_claims_and_watching(self) -> None:
-        """A claim counts even if it is refused before any request. Watching is all but the holders' own requests."""
-        checkout: Any = checkout_of(self.actor.db)
 
-        def noting(call: Callable[..., Any], kind: str, job_of: Callable[[Any], str | None]) -> Callable[..., Any]:
-            def noted(first: Any, *rest: Any, **options: Any) -> Any:
-                if (job := job_of(first)) is not None:
-                    self.note(kind, job)
-                return call(first, *rest, **options)
-
-            return noted
-
-        own_heartbeats: set[str] = set()
-
-        def claimed(request: Any) -> str | None:
-            if not request.message.startswith("start job "):
-                return None
-            own_heartbeats.add(msgspec.json.decode(request.writes.values[-1], type=Terms).heartbeat)
-            return str(request.message.removeprefix("start job "))
-
-        def watched(method: str) -> Callable[[str], str | None]:
-            return lambda key: method if key.startswith(HEARTBEATS) and key not in own_heartbeats else None
-
-        checkout.commit = noting(checkout.commit, "claim", claimed)
-        for method in "list", "get", "put":
-            setattr(checkout.bucket, method, noting(getattr(checkout.bucket, method), "watch", watched(method.upper())))
-
-
-def run(rig: Rig, act: Step, during: Callable[[Rig, Members], None] | None = None) -> None:
-    checkouts = max(2, rig.args.checkouts)
-    rig.record.options["checkouts"] = checkouts
-    run_trial(rig, Scenario(checkouts=checkouts, act=act, during=during, give_up_s=rig.args.give_up_s))
-    diaries = [
-        path for n in rig.hosts.share(checkouts) if (path := _diary_path(rig.checkout(n), rig.record.run)).exists()
-    ]
-    rig.record.notes["diary"] = b"".join(path.read_bytes() for path in diaries)
+def run(harness: BenchHarness, act: Step, during: Callable[[BenchHarness, Members], None] | None = None) -> None:
+    checkouts = max(2, harness.args.checkouts)
+    harness.options["checkouts"] = checkouts
+    run_trial(
+        harness, Scenario(layout=Layout.reference(checkouts), act=act, during=during, give_up_s=harness.args.give_up_s)
+    )
+    diaries = [path for n in harness.members if (path := _diary_path(harness.checkout(n), harness.run)).exists()]
+    harness.record.notes["diary"] = b"".join(path.read_bytes() for path in diaries)
     for path in diaries:
         path.unlink()
 
@@ -197,18 +165,19 @@ def all_busy_s(options: Mapping[str, Any]) -> float:
     return float(2 * options["lead_in_s"])
 
 
-def fault_while_busy(rig: Rig, fault: Fault, seconds: float) -> None:
-    """Between the marks "fault" and "healed"."""
-    began = rig.record.start + all_busy_s(rig.record.options)
-    for name, moment, faults in ("fault", began, [fault]), ("healed", began + seconds, []):
-        rig.hosts.sleep_until(moment)
-        if rig.hosts.leads:
-            rig.store.set_faults(faults, seed=rig.record.options["seed"])
-        rig.mark(name)
+def fault_while_busy(harness: BenchHarness, faults: list[Fault], seconds: float) -> None:
+    """Between the marks "fault" and "healed". The note "fired" says how often each struck."""
+    began = harness.record.start + all_busy_s(harness.options)
+    for name, moment, in_force in ("fault", began, faults), ("healed", began + seconds, []):
+        harness.hosts.sleep_until(moment)
+        if harness.hosts.leads:
+            harness.record.notes["fired"] = harness.store.fired()
+            harness.store.set_faults(in_force, seed=harness.options["seed"])
+        harness.mark(name)
 
 
-def has_left(rig: Rig, runner: int) -> bool:
-    diary = _diary_path(rig.checkout(runner), rig.record.run)
+def has_left(harness: BenchHarness, runner: int) -> bool:
+    diary = _diary_path(harness.checkout(runner), harness.run)
     return diary.exists() and b'["leave"' in diary.read_bytes()
 
 

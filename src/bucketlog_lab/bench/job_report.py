@@ -44,6 +44,6 @@ class JobReport(Report):
                 self.problems.append(f"job {job} started on leases {sorted(started)}, but is {state} after {attempts}")
         if len(ledger) != self.director.get("jobs"):
             self.problems.append(f"the run gave up after seeing {len(ledger):,} jobs end")
-        claims = len(self.notes["claim"])
-        self.add("claims", f"{claims:,} attempted", claims=claims)
+        each = self.figures["requests"].get("PUT", 0) / max(1, len(ledger))
+        self.add("cost", f"{each:.1f} PUTs a job, renewals and upkeep included", puts_a_job=each)
         return self

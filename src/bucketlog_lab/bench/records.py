@@ -1,5 +1,6 @@
 """What a run leaves behind. Times are seconds on the clock that the hosts share."""
 
+import math
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
@@ -8,7 +9,9 @@ import zstandard
 from msgspec import Struct, field, msgpack
 
 from bucketlog_lab.bench.dataset import Checksum, Seed
+from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.fleet import FleetError
+from bucketlog_lab.store.stats import Row, Stats
 
 Changes = dict[str, Any]  # by key; None is a deletion
 
@@ -36,7 +39,8 @@ class Write(Struct, array_like=True):
 
     @property
     def wait_s(self) -> float:
-        return self.returned - self.called
+        """For saved, so it is infinite for a write that got no verdict."""
+        return self.returned - self.called if self.outcome in (Outcome.SAVED, Outcome.REFUSED) else math.inf
 
 
 class Read(Struct, array_like=True):
@@ -60,6 +64,8 @@ class Trace(Struct):
     struck: str = ""  # the fault that the run aimed at it
     ending: tuple[int, str] | None = None  # its last commit and digest; None if it died
     cpu_s: float = 0.0
+    peak_mb: float = 0.0  # resident, with the pages that it shares
+    late_s: float = 0.0  # after the start, when it began to act
     notes: dict[str, Any] = {}
 
 
@@ -73,33 +79,13 @@ class Audit(Struct):
     unclaimed: dict[int, Changes]  # the change feed, for the commits that no writer was told were its own
 
 
-class Traffic(Struct):
-    """The store's counts."""
-
-    requests: dict[str, int] = {}
-    throttled: int = 0
-    bytes_in: int = 0
-    bytes_out: int = 0
-    dollars: float = 0.0
-
-    def __sub__(self, earlier: "Traffic") -> "Traffic":
-        return Traffic(
-            {kind: count - earlier.requests.get(kind, 0) for kind, count in self.requests.items()},
-            self.throttled - earlier.throttled,
-            self.bytes_in - earlier.bytes_in,
-            self.bytes_out - earlier.bytes_out,
-            self.dollars - earlier.dollars,
-        )
-
-    @property
-    def total(self) -> int:
-        return sum(self.requests.values())
-
-
 class Mark(Struct):
     time: float
-    traffic: Traffic
+    counts: list[Row]
     store_lag_s: float  # how late the store's loops ran at p99, since the timed part was set up
+
+    def since(self, earlier: "Mark") -> Stats:
+        return Stats(self.counts) - Stats(earlier.counts)
 
 
 class CpuSample(Struct, array_like=True):
@@ -115,6 +101,8 @@ class HostRecord(Struct):
     index: int
     cores: int
     clock_error_s: float = 0.0
+    product: str = ""  # where the members found it
+    layout: Layout = field(default_factory=lambda: Layout({}))
     seed: Seed | None = None
     first_commit: int = 0  # the store's commit before the run wrote anything
     start: float = 0.0

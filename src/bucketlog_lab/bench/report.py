@@ -2,15 +2,20 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
-from typing import Any
+from statistics import mean
+from typing import Any, TypeVar
 
 import msgspec
 
 from bucketlog_lab.bench import model
-from bucketlog_lab.bench.records import CpuSample, HostRecord, Outcome, Results, Write
+from bucketlog_lab.bench.layout import LINKS, TRANSFER_DOLLARS_A_GB
+from bucketlog_lab.bench.records import CpuSample, HostRecord, Outcome, Results, Trace, Write
 from bucketlog_lab.bench.visibility import Visibility
+from bucketlog_lab.store import Stats
+
+T = TypeVar("T", Write, Trace)
 
 MONTH_S = 30 * 86_400
 PROBLEMS_SHOWN = 10
@@ -30,6 +35,15 @@ class Report:
         self.rows: list[tuple[str, str]] = []
         self.figures: dict[str, Any] = {}
         self.problems: list[str] = []
+        self.layout = results.lead.layout
+        self._sites = self.layout.sites if len(self.layout.sites) > 1 else []
+
+    def by_site(self, label: str, items: list[T]) -> Iterator[tuple[str, str, list[T]]]:
+        """The whole fleet's, then each site's: a row's label, the prefix of its figures, and the items."""
+        yield label, "", items
+        for site in self._sites:
+            if own := [item for item in items if self.layout.site_of(item.member) == site]:
+                yield f"  {site}", f"{site}_", own
 
     def add(self, label: str, text: str, **figures: Any) -> None:
         self.rows.append((label, text))
@@ -42,57 +56,88 @@ class Report:
         )
 
     def add_waits(self, writes: list[Write], label: str = "wait for saved", name: str = "saved") -> None:
-        self.add_spread(label, name, [write.wait_s for write in writes if write.outcome is Outcome.SAVED])
+        for row, prefix, own in self.by_site(label, writes):
+            self.add_spread(row, prefix + name, [write.wait_s for write in own if write.outcome is Outcome.SAVED])
 
     def add_visibility(self, writes: list[Write], label: str = "call to visible", name: str = "visible") -> None:
-        seen = Visibility(writes, self.results.traces, self.results.lead.start)
-        never = f", {seen.never_shown:,} never shown" if seen.never_shown else ""
-        quantiles = [seen.quantile_s(fraction) for fraction in (0.5, 0.99, 1)]
-        self._add_quantiles(label, name, quantiles, f"{seen.pairs:,} commit-checkout pairs{never}")
+        """By the site where a commit shows, and by the one that it came from."""
+        traces = self.results.traces
+        groups = [(label, name, writes, traces)]
+        for site in self._sites:
+            watching = [trace for trace in traces if self.layout.site_of(trace.member) == site]
+            groups.append((f"  at {site}", f"{site}_{name}", writes, watching))
+        for _, prefix, own in list(self.by_site("", writes))[1:]:
+            groups.append((f"  from {prefix.rstrip('_')}", f"from_{prefix}{name}", own, traces))
+        for row, figure, made, watching in groups:
+            seen = Visibility(made, watching, self.results.lead.start)
+            never = f", {seen.never_shown:,} never shown" if seen.never_shown else ""
+            quantiles = [seen.quantile_s(fraction) for fraction in (0.5, 0.99, 1)]
+            self._add_quantiles(row, figure, quantiles, f"{seen.pairs:,} commit-checkout pairs{never}")
 
     def add_outcomes(self) -> None:
-        counts = Counter(write.outcome for write in self.results.writes)
-        shown = [outcome for outcome in Outcome if counts[outcome] or outcome in (Outcome.SAVED, Outcome.REFUSED)]
-        text = ", ".join(f"{counts[outcome]:,} {outcome}" for outcome in shown)
-        self.add("writes", text, **{str(outcome): counts[outcome] for outcome in Outcome})
+        for row, prefix, own in self.by_site("writes", self.results.writes):
+            counts = Counter(write.outcome for write in own)
+            shown = [outcome for outcome in Outcome if counts[outcome] or outcome in (Outcome.SAVED, Outcome.REFUSED)]
+            text = ", ".join(f"{counts[outcome]:,} {outcome}" for outcome in shown)
+            self.add(row, text, **{f"{prefix}{outcome}": counts[outcome] for outcome in Outcome})
 
-    def add_all_saved(self, commits: int) -> float:
-        """Returns the moment when the last was saved."""
-        start, saved = self.results.lead.start, self.results.saved
-        last = max((write.returned for write in saved), default=self.results.lead.marks["acted"].time)
-        seconds, rate = last - start, len(saved) / (last - start)
-        if len(saved) >= commits:
-            self.add("all saved", f"in {seconds:.2f} s, {rate:,.0f} a second", all_saved_s=seconds, commits_per_s=rate)
-        else:
-            text = f"NO: {len(saved):,} in {seconds:.1f} s, {rate:,.1f} a second; the times below omit the rest"
-            self.add("all saved", text, all_saved_s=math.inf, commits_per_s=rate)
-        return last
+    def add_all_saved(self, shares: dict[int, int]) -> float:
+        """`shares` gives the commits that each writer owed. Returns the moment when the last was saved."""
+        lead = self.results.lead
+        for row, prefix, traces in self.by_site("all saved", [t for t in self.results.traces if t.member in shares]):
+            ends = [write.returned for trace in traces for write in trace.writes if write.outcome is Outcome.SAVED]
+            seconds = max(ends, default=lead.marks["acted"].time) - lead.start
+            rate, is_all = len(ends) / seconds, len(ends) >= sum(shares[trace.member] for trace in traces)
+            text = f"in {seconds:.2f} s, {rate:,.1f} a second"
+            figures = {f"{prefix}all_saved_s": seconds if is_all else math.inf, f"{prefix}commits_per_s": rate}
+            self.add(row, text if is_all else f"NO: {len(ends):,} {text}; the times below omit the rest", **figures)
+        return max((write.returned for write in self.results.saved), default=lead.marks["acted"].time)
 
     def add_traffic(self, first: str = "start", last: str = "end") -> None:
-        marks = self.results.lead.marks
-        traffic, seconds = marks[last].traffic - marks[first].traffic, marks[last].time - marks[first].time
-        kinds = ", ".join(f"{count:,} {kind}" for kind, count in traffic.requests.items() if count)
-        text = f"{traffic.total:,} in {seconds:.1f} s: {kinds}; {traffic.throttled:,} got 503"
-        self.add("requests", text, requests=traffic.requests, throttled=traffic.throttled, dollars=traffic.dollars)
-        text = f"{traffic.bytes_in / 1e6:,.1f} MB to the store, {traffic.bytes_out / 1e6:,.1f} MB from it"
-        self.add("bytes", text, bytes_in=traffic.bytes_in, bytes_out=traffic.bytes_out)
+        traffic, seconds = self._traffic(first, last)
+        for row, prefix, own in self._traffic_by_site(f"requests in {seconds:.1f} s", traffic):
+            kinds = ", ".join(f"{count:,} {kind}" for kind, count in own.by_kind().items())
+            throttled, up, down = own.requests(status=503), own.bytes_in(), own.bytes_out()
+            text = f"{kinds or 'none'}; {throttled:,} got 503; {up / 1e6:,.1f} MB up, {down / 1e6:,.1f} MB down"
+            figures = {"requests": own.by_kind(), "throttled": throttled, "bytes_in": up, "bytes_out": down}
+            figures["dollars"] = own.dollars()
+            self.add(row, text, **{prefix + name: figure for name, figure in figures.items()})
+        if laptops := [site for site in self.layout.sites if site in LINKS]:
+            rates = {
+                name: traffic.at(*sites).bytes_out() / 1e3 / seconds / sum(self.layout.sizes[site] for site in sites)
+                for name, sites in [("laptop", laptops), *((f"{site}_laptop", [site]) for site in laptops)]
+            }
+            each = ", ".join(f"{site} {rates[f'{site}_laptop']:,.1f}" for site in laptops)
+            figures = {f"{name}_kb_per_s": rate for name, rate in rates.items()}
+            self.add("a laptop's download", f"{rates['laptop']:,.1f} kB a second with headers: {each}", **figures)
 
-    def monthly_dollars(self, first: str, last: str) -> float:
-        marks = self.results.lead.marks
-        return (marks[last].traffic - marks[first].traffic).dollars * MONTH_S / (marks[last].time - marks[first].time)
+    def add_bill(self, first: str, last: str, label: str = "a month's bill", name: str = "monthly") -> None:
+        """At the pace between two marks. The figures are `<name>_dollars`, and its two parts."""
+        traffic, seconds = self._traffic(first, last)
+        for row, prefix, own in self._traffic_by_site(label, traffic):
+            sent = 0 if self.results.options["all_near"] else own.at(*LINKS).bytes_out()
+            requests, transfer = (d * MONTH_S / seconds for d in (own.dollars(), sent / 1e9 * TRANSFER_DOLLARS_A_GB))
+            text = f"${requests + transfer:,.0f}: ${requests:,.0f} of requests and ${transfer:,.0f} of transfer"
+            parts = {"": requests + transfer, "_request": requests, "_transfer": transfer}
+            self.add(row, text, **{f"{prefix}{name}{part}_dollars": round(cost, 2) for part, cost in parts.items()})
 
     def add_cpu(self, until: float | None = None) -> None:
         """From the start until that moment, or the end. The machine's figure counts everything that ran on it."""
         lead = self.results.lead
         end = until or lead.marks["end"].time
         uses = [(*_cores_used(host, lead.start, end), host.cores) for host in self.results.hosts]
-        mean, peak, store, cores = max(uses, key=lambda use: use[0] / use[3])
+        used, peak, store, cores = max(uses, key=lambda use: use[0] / use[3])
         where = "the busiest host" if len(self.results.hosts) > 1 else "the machine"
-        text = f"{where} used {mean:.1f} of {cores} cores, {peak:.1f} at the peak"
+        text = f"{where} used {used:.1f} of {cores} cores, {peak:.1f} at the peak"
         members_s = sum(trace.cpu_s for trace in self.results.traces)
         text += f"; members spent {members_s:,.1f} s in all" if members_s else ""
-        figures = {"cores_used": mean, "cores_peak": peak, "store_cores": store, "members_cpu_s": members_s}
+        figures = {"cores_used": used, "cores_peak": peak, "store_cores": store, "members_cpu_s": members_s}
         self.add("CPU", text, cores=cores, **figures)
+        self._add_machines_cpu()
+        peak_mb = max((trace.peak_mb for trace in self.results.traces), default=0.0)
+        self.add("memory", f"the largest member reached {peak_mb:,.0f} MB, with its notes", member_peak_mb=peak_mb)
+        late_s = max((trace.late_s for trace in self.results.traces), default=0.0)
+        self.add("the start", f"the last member began {1000 * late_s:.0f} ms late", start_late_s=late_s)
         lag_s = lead.marks["end"].store_lag_s
         text = f"ran {1000 * lag_s:.0f} ms late at p99" + (f", on {store:.1f} of those cores" if store else "")
         self.add("the store", text, store_lag_s=lag_s)
@@ -120,8 +165,13 @@ class Report:
         if hosts > 1:
             error_ms = 1000 * max(host.clock_error_s for host in self.results.hosts)
             setting += f", {hosts} hosts with clocks within {error_ms:.1f} ms"
-        rows = [("setting", setting), *self.rows]
-        rows.append(("sharing", "a host's processes share imported code (forked) and its part cache; nothing else"))
+        rows = [("product", lead.product), ("setting", setting)]
+        if sites := self.layout.sites:
+            text = ", ".join(f"{self.layout.sizes[s]:,} {s} on {len(self.layout.machines(s)):,}" for s in sites)
+            has_none = lead.options["all_near"] or lead.options["profile"] == "none"
+            links = "the network's links" if lead.options["real_links"] else "no links" if has_none else "their links"
+            rows.append(("checkouts on machines", f"{text}, with {links}"))
+        rows += self.rows
         rows += [("WRONG", problem[:300]) for problem in self.problems[:PROBLEMS_SHOWN]]
         if len(self.problems) > PROBLEMS_SHOWN:
             rows.append(("WRONG", f"and {len(self.problems) - PROBLEMS_SHOWN:,} more"))
@@ -138,8 +188,28 @@ class Report:
     def json(self) -> str:
         """Figures that have no finite value are null."""
         lead = self.results.lead
-        document = {"workload": lead.workload, "options": lead.options, "problems": self.problems[:PROBLEMS_SHOWN]}
+        document: dict[str, Any] = {"workload": lead.workload, "product": lead.product, "options": lead.options}
+        document["problems"] = self.problems[:PROBLEMS_SHOWN]
         return msgspec.json.encode(document | {"passed": not self.problems} | self.figures).decode()
+
+    def _traffic(self, first: str, last: str) -> tuple[Stats, float]:
+        marks = self.results.lead.marks
+        return marks[last].since(marks[first]), marks[last].time - marks[first].time
+
+    def _traffic_by_site(self, label: str, traffic: Stats) -> list[tuple[str, str, Stats]]:
+        return [(label, "", traffic), *((f"  {site}", f"{site}_", traffic.at(site)) for site in self._sites)]
+
+    def _add_machines_cpu(self) -> None:
+        """All that a site's full machines spent, polls included, over the writes that the whole fleet saved."""
+        if not (commits := sum(write.called >= self.results.lead.start for write in self.results.saved)):
+            return
+        cpu_s = {trace.member: trace.cpu_s for trace in self.results.traces}
+        for site in self.layout.sites:
+            machines = self.layout.machines(site)
+            full = [machine for machine in machines if len(machine) == len(machines[0])]
+            each_ms = 1000 * mean(sum(cpu_s[member] for member in machine) for machine in full) / commits
+            text = f"{each_ms:.2f} ms a commit, on a machine of {len(full[0])}"
+            self.add(f"  {site}", text, **{f"{site}_machine_cpu_ms": each_ms})
 
     def _add_quantiles(self, label: str, name: str, quantiles: list[float], population: str) -> None:
         named = dict(zip(("p50", "p99", "max"), quantiles, strict=True))

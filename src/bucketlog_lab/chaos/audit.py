@@ -1,7 +1,7 @@
 """Short-lived members that prepare a run and close it."""
 
 import asyncio
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -23,14 +23,6 @@ _JOBS_AT_ONCE = 200
 
 async def create(_: Link, task: tuple[str, str]) -> None:
     await aio.init(*task)
-
-
-async def catch_up(_: Link, task: tuple[str, str]) -> int:
-    url, path = task
-    with suppress(errors.NotRestored):  # `join` would first check every byte of a checkout that is kept from before
-        async with aio.open(path, follow=False) as db:
-            return (await db.sync()).commit
-    return (await aio.join(url, path)).commit
 
 
 async def audit(_: Link, task: tuple[Any, bool]) -> Ending | None:

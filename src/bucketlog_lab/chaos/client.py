@@ -19,7 +19,8 @@ from bucketlog import aio, errors
 from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment
 from bucketlog.tuning import Tuning
-from bucketlog_lab.chaos.files import Entry, EventFile, Problem, Start, Tally, event_path
+from bucketlog_lab.chaos.files import Entry, EventFile, Problem, Tally, event_path
+from bucketlog_lab.fleet.hosts import Start
 from bucketlog_lab.simulation.client import Caller
 
 T = TypeVar("T")

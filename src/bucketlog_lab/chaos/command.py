@@ -1,28 +1,21 @@
 """`bucketlog-lab chaos`: run a scenario, or merge and judge the files of several hosts."""
 
 import argparse
-import contextlib
 import importlib
 import math
 import re
-import secrets
 import shutil
-import signal
 import tempfile
 from pathlib import Path
 from types import ModuleType
-from typing import Any
 
-from bucketlog.host import boot_id
-from bucketlog_lab.bench.command import explaining_failure
-from bucketlog_lab.bench.rig import CORES, count
-from bucketlog_lab.chaos.files import Life, Run, load_runs, read_life
+from bucketlog_lab.chaos.files import Run, load_runs
 from bucketlog_lab.chaos.host import Host
 from bucketlog_lab.chaos.scenarios import SCENARIOS
 from bucketlog_lab.chaos.timeline import timeline
 from bucketlog_lab.chaos.verdict import judge
-from bucketlog_lab.fleet import Fleet, FleetError
-from bucketlog_lab.store import LocalStore, StoreControl
+from bucketlog_lab.fleet import FleetError, harness
+from bucketlog_lab.fleet.harness import count, explaining_failure
 
 _SIZE_HELP = {
     "checkouts": "over all hosts, each with a process",
@@ -33,14 +26,6 @@ _SIZE_HELP = {
     "ttl": "of locks and jobs, in seconds",
     "records": "to seed the store with",
     "behind": "commits that the herd has missed",
-}
-_COMMON = {
-    "url": "s3://bucketlog/chaos",
-    "endpoint": None,
-    "hosts": 1,
-    "host_index": 0,
-    "patience": 180,
-    "verify_seconds": 1e9,
 }
 _TEAM_SIZE = 16  # checkouts that share keys and a lock
 
@@ -53,11 +38,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         for size, (small, full) in _module(name).SIZES.items():
             flag = f"--{size.replace('_', '-')}"
             scenario.add_argument(flag, type=count, metavar="N", help=f"{_SIZE_HELP[size]} ({small:,} or {full:,})")
-        scenario.add_argument("--seed", type=int, default=0, help="of the activities and faults (0)")
-        scenario.add_argument("--run", dest="run_name", metavar="NAME", help="new, and the same on every host (random)")
-        scenario.add_argument("--folder", help="keep the checkouts here (a temporary one)")
+        harness.add_arguments(scenario, "s3://bucketlog/chaos", many_hosts=name == "load")
         scenario.add_argument("--out", help="keep the events here, for `chaos report` (kept only after a failure)")
-        scenario.set_defaults(**_COMMON)
+        scenario.set_defaults(seed=0, patience=180, verify_seconds=1e9)
         if name == "load":
             _add_host_arguments(scenario)
     report = commands.add_parser("report", help="merge and check the --out folders of a run, and show its timeline")
@@ -76,10 +59,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def _add_host_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("several hosts")
-    group.add_argument("--endpoint", help="of a running `bucketlog-lab store` (start one)")
-    group.add_argument("--url", help="of the log in that store, which is created if need be (%(default)s)")
-    group.add_argument("--hosts", type=count, help="machines that are each given this command (1)")
-    group.add_argument("--host-index", type=int, help="this machine's number, from 0")
     group.add_argument(
         "--patience", type=count, metavar="S", help="how long host 0 waits for the others, at each end (%(default)s)"
     )
@@ -117,57 +96,32 @@ def _show(run: Run, row_s: float, leaving_out: list[list[int]]) -> int:
 
 def _play(args: argparse.Namespace) -> int:
     scenario = _module(args.scenario)
-    options = _options(args, scenario.SIZES)
-    out = Path(args.out or tempfile.mkdtemp(prefix="bucketlog-chaos-")).resolve()
-    out.mkdir(parents=True, exist_ok=True)
-    life = _new_life(args, options, out)
-    with contextlib.ExitStack() as stack:
-        stack.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
-        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bucketlog-")))
-        folder = Path(args.folder or scratch / "fleet").resolve()
-        folder.mkdir(parents=True, exist_ok=True)
-        store = (
-            StoreControl(args.endpoint)
-            if args.endpoint
-            else stack.enter_context(LocalStore(folder / "store", workers=max(1, CORES // 8), seed=args.seed))
-        )
-        host = Host(life, store, stack.enter_context(Fleet()), folder, out, scratch)
+    _complete(args, scenario.SIZES)
+    with Host(args) as host:
+        out = Path(args.out or tempfile.mkdtemp(prefix="bucketlog-chaos-")).resolve()
+        out.mkdir(parents=True, exist_ok=True)
+        host.come_to_life(out)
         scenario.play(host)
         host.end()
     if args.hosts > 1:
         print(f"Host {args.host_index} is done. Gather the --out folders and run `bucketlog-lab chaos report DIR...`.")
         return 0
-    status = _show(load_runs([out], life.run)[0], 5, [[]] if args.full or args.scenario == "load" else [])
+    status = _show(load_runs([out], host.run)[0], 5, [[]] if args.full or args.scenario == "load" else [])
     if not args.out:
         print(f"The events are in {out}.") if status else shutil.rmtree(out)
     return status
 
 
-def _options(args: argparse.Namespace, sizes: dict[str, tuple[int, int]]) -> dict[str, Any]:
-    if not 0 <= args.host_index < args.hosts:
-        raise FleetError(f"--host-index must be from 0 to {args.hosts - 1}.")
-    if args.hosts > 1 and not (args.endpoint and args.run_name and args.out and args.folder):
-        raise FleetError("With several hosts, give each one --endpoint, --folder, --out and the same new --run.")
-    if args.run_name and not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9-]{0,39}", args.run_name):
-        raise FleetError("--run may hold only letters, digits and hyphens, and at most 40.")
-    options = {name: value for name, value in vars(args).items() if not callable(value)}
-    options |= {size: options[size] or pair[args.full] for size, pair in sizes.items()}
-    if options["checkouts"] < max(4, args.hosts):
+def _complete(args: argparse.Namespace, sizes: dict[str, tuple[int, int]]) -> None:
+    for size, pair in sizes.items():
+        setattr(args, size, getattr(args, size) or pair[args.full])
+    if args.checkouts < max(4, args.hosts):
         raise FleetError("--checkouts must be at least 4, and at least --hosts.")
-    return options | {"teams": math.ceil(options["checkouts"] / _TEAM_SIZE), "verify_bucket": not args.endpoint}
-
-
-def _new_life(args: argparse.Namespace, options: dict[str, Any], out: Path) -> Life:
-    run, host = args.run_name or secrets.token_hex(3), args.host_index
-    life = Life(run=run, scenario=args.scenario, host=host, id=secrets.token_hex(3), boot_id=boot_id(), options=options)
-    for earlier in map(read_life, out.glob(f"{run}.h{host}.*.life")):
-        if args.hosts == 1:
-            raise FleetError(f"{out} already holds the run {run}. Give a new --run.")
-        life.earlier.append(earlier.name)
-        if earlier.boot_id == life.boot_id:  # so it can go on even while the store is down
-            life.start = earlier.start
-            life.clock_offset_s, life.clock_error_s = earlier.clock_offset_s, earlier.clock_error_s
-    return life
+    if args.endpoint and args.scenario != "load":
+        raise FleetError("This scenario needs a store of its own. Leave out --endpoint.")
+    if args.hosts > 1 and args.endpoint and not args.folder:
+        raise FleetError("With several hosts, give each one a --folder to come back to.")
+    args.teams, args.verify_bucket = math.ceil(args.checkouts / _TEAM_SIZE), not args.endpoint
 
 
 def _module(scenario: str) -> ModuleType:

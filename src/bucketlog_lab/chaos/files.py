@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from bucketlog_lab.checker.events import Event
+from bucketlog_lab.fleet.hosts import Start
 
 _GZIP = 31  # as zlib's `wbits`, so that zcat reads the files
 
@@ -42,14 +43,6 @@ class Ending(msgspec.Struct, array_like=True):
     commit: int
     digest: str
     is_verified: bool
-
-
-class Start(msgspec.Struct):
-    """What the hosts agree on."""
-
-    at: float  # on the store's clock
-    unix_time: float
-    commit: int  # the run's own come after it
 
 
 class Life(msgspec.Struct, kw_only=True):

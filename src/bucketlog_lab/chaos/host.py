@@ -1,8 +1,9 @@
-"""One host's part in a run. It starts, kills and replaces members, and never opens a checkout itself."""
+"""One host's part in a run. It starts, kills and replaces members."""
 
+import argparse
 import itertools
+import secrets
 import shutil
-import sys
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,18 +12,19 @@ from typing import Any
 
 import msgspec
 
-from bucketlog_lab.bench.rig import CORES, SET_UP_TIMEOUT_S, client_of
+from bucketlog.host import boot_id
 from bucketlog_lab.chaos import audit, member
 from bucketlog_lab.chaos.client import Activity, Role
-from bucketlog_lab.chaos.files import Ending, Life, Problem, Start
-from bucketlog_lab.chaos.meeting import Meeting
-from bucketlog_lab.fleet import Fleet, FleetError, Hosts, Member
-from bucketlog_lab.fleet.processes import MemberFunction, name_of
-from bucketlog_lab.store import LocalStore, StoreControl
+from bucketlog_lab.chaos.files import Ending, Life, Problem, read_life
+from bucketlog_lab.fleet import FleetError, Member
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, Harness, client_of
+from bucketlog_lab.fleet.hosts import Start
+from bucketlog_lab.fleet.processes import name_of
+from bucketlog_lab.store import LocalStore
+from bucketlog_lab.store.control import Clock
 
 _ENDING_TIMEOUT_S = 400.0
-_START_LEAD_S, _START_LEAD_A_MEMBER_S = 0.5, 0.005
-_HOSTS_LEAD_S = 5.0
+_START_LEAD_A_MEMBER_S = 0.005
 
 
 @dataclass
@@ -36,28 +38,34 @@ class Slot:
     process_name: str = ""
 
 
-class Host:
-    def __init__(self, life: Life, store: StoreControl, fleet: Fleet, folder: Path, out: Path, notices: Path) -> None:
-        self.life = life
-        self.options = life.options
-        self.url: str = life.options["url"]
-        self.store = store
-        self.fleet = fleet
-        self.folder = folder
-        self.out = out
-        self.notices = notices
+class Host(Harness):
+    """A harness that may lose power and come back into its run. Members leave notices in its scratch folder."""
+
+    hosts_may_fail = True
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        super().__init__(args)
         self.slots: dict[int, Slot] = {}
         self.tuning: dict[str, Any] = {}
-        self.environ = {"XDG_CACHE_HOME": str(folder / "cache")}
-        self._meeting = Meeting(store.endpoint, f"{self.url}-lab/chaos/{life.run}", life.host, life.options["hosts"])
         self._numbers = itertools.count()
 
-    def say(self, text: str) -> None:
-        print(f"... {text}", file=sys.stderr, flush=True)
-
-    def now(self) -> float:
-        """The store's monotonic clock, which no change of a date moves."""
-        return time.monotonic() + self.life.clock_offset_s
+    def come_to_life(self, out: Path) -> None:
+        self.out, index = out, self.hosts.index
+        self.life = life = Life(
+            run=self.run,
+            scenario=self.args.scenario,
+            host=index,
+            id=secrets.token_hex(3),
+            boot_id=boot_id(),
+            options=self.options,
+        )
+        for earlier in map(read_life, out.glob(f"{self.run}.h{index}.*.life")):
+            if self.hosts.count == 1:
+                raise FleetError(f"{out} already holds the run {self.run}. Give a new --run.")
+            life.earlier.append(earlier.name)
+            if earlier.boot_id == life.boot_id:  # so it can go on even while the store is down
+                life.start = earlier.start
+                self.hosts.clock = Clock(earlier.clock_offset_s, earlier.clock_error_s, 0.0)
 
     @property
     def start(self) -> Start:
@@ -72,7 +80,7 @@ class Host:
         return self.store
 
     def elapsed_s(self) -> float:
-        return self.now() - self.start.at
+        return self.hosts.now() - self.start.at
 
     def sleep_until(self, elapsed_s: float) -> None:
         time.sleep(max(0.0, elapsed_s - self.elapsed_s()))
@@ -80,38 +88,29 @@ class Host:
     def fail(self, rule: str, detail: str) -> None:
         self.life.problems.append(Problem(rule, f"host {self.life.host}: {detail}"))
 
-    def path(self, index: int) -> Path:
-        return self.folder / "checkouts" / str(index % self.options["checkouts"])
+    def checkout(self, member: int) -> Path:
+        return super().checkout(member % self.options["checkouts"])
 
     def shares_checkout(self, slot: Slot) -> bool:
         return slot.index % self.options["checkouts"] + self.options["checkouts"] in self.slots
 
-    def call(self, function: MemberFunction, argument: Any) -> Any:
-        return self.fleet.map(function, [(argument, self._environ("harness"))], 1, SET_UP_TIMEOUT_S)[0]
-
     def create_store(self) -> None:
-        if self.life.host == 0 and self._meeting.persist(lambda: self.store.read(f"{self.url}/head")) is None:
-            self.call(audit.create, (self.url, str(self.notices / "founder")))
-
-    def catch_up(self, indexes: Iterable[int]) -> int:
-        """The first goes alone, to fill this machine's part cache. Returns the store's commit."""
-        launches = [((self.url, str(self.path(index))), self._environ(client_of(index))) for index in indexes]
-        self.say(f"joining {len(launches):,} checkouts")
-        commits = self.fleet.map(audit.catch_up, launches[:1], 1, SET_UP_TIMEOUT_S)
-        return int(max(commits + self.fleet.map(audit.catch_up, launches[1:], 2 * CORES, SET_UP_TIMEOUT_S)))
+        if self.hosts.leads and self.hosts.patiently(lambda: self.store.read(f"{self.url}/head")) is None:
+            self.call(audit.create, (self.url, str(self.scratch / "founder")))
 
     def begin(self, scripts: dict[int, Activity], joined: Iterable[int] | None = None) -> None:
         """Start the members, of which `joined` (all) first get current checkouts. A host that is back skips that."""
         self.slots = {index: Slot(index, script) for index, script in scripts.items()}
         if self.life.start is None:
-            if (decided := self._meeting.read("start-decided")) is None:
+            commit = 0
+            if not self.hosts.have_met("start"):
                 self.create_store()
-                self._meeting.decide("created", 0, bytes)
-                commit = self.catch_up(scripts if joined is None else joined)
-                decided = self._meeting.decide("start", self.options["patience"], lambda: self._choose_start(commit))
-            self.life.start = msgspec.json.decode(decided, type=Start)
-            self.life.clock_offset_s, self.life.clock_error_s = self._measure_clock()
-        self.life.began = self.now()
+                self.hosts.meet("created", None, list, patience_s=0)
+                commit = self.join(scripts if joined is None else joined)
+            lead_s = _START_LEAD_A_MEMBER_S * len(self.slots)
+            self.life.start = self.hosts.agree_on_start(commit, lead_s, self.options["patience"])
+        self.life.clock_offset_s, self.life.clock_error_s, _ = self.hosts.clock
+        self.life.began = self.hosts.now()
         self.life.save(self.out)
         self.say(f"the run is at {self.elapsed_s():.1f} s; it starts at Unix time {self.start.unix_time:.1f}")
         if self.options["hosts"] == 1 or self.elapsed_s() < self.options["seconds"]:
@@ -119,8 +118,8 @@ class Host:
                 self.spawn(slot)
 
     def spawn(self, slot: Slot) -> None:
-        role = self._role(slot.index, self._checkout_name(slot), self.path(slot.index), name_of(slot.script))
-        slot.process = self.fleet.spawn(member.live, role, self._environ(client_of(slot.index)), [role.script])
+        role = self._role(slot.index, self._checkout_name(slot), self.checkout(slot.index), name_of(slot.script))
+        slot.process = self.fleet.spawn(member.live, role, self.environ(client_of(slot.index)), [role.script])
         slot.process_name = role.process
 
     def kill(self, slot: Slot) -> None:
@@ -134,18 +133,18 @@ class Host:
 
     def replace_disk(self, slot: Slot, source: Path | None) -> None:
         """Of a killed member, with a copy of `source` or with nothing."""
-        shutil.rmtree(self.path(slot.index), ignore_errors=True)
+        shutil.rmtree(self.checkout(slot.index), ignore_errors=True)
         if source:
-            shutil.copytree(source, self.path(slot.index))
+            shutil.copytree(source, self.checkout(slot.index))
         slot.disk += 1
 
     def announcing(self, state: str) -> list[Slot]:
-        names = {path.name.removeprefix(f"{state}.") for path in self.notices.glob(f"{state}.*")}
+        names = {path.name.removeprefix(f"{state}.") for path in self.scratch.glob(f"{state}.*")}
         return [slot for slot in self.slots.values() if slot.process and slot.process_name in names]
 
     def wait_for_notices(self, names: list[str], patience_s: float) -> None:
         give_up_at = time.monotonic() + patience_s
-        while names := [name for name in names if not (self.notices / name).exists()]:
+        while names := [name for name in names if not (self.scratch / name).exists()]:
             if time.monotonic() > give_up_at:
                 self.fail("did not finish", f"{len(names)} steps were never reached, such as {names[:5]}")
                 return
@@ -155,23 +154,24 @@ class Host:
         """Stop the members, let host 0 audit the store, and see where each checkout ends."""
         self.say("stopping")
         self._stop_members()
-        had_ended = self._meeting.read("end-decided") is not None
-        self._meeting.decide("end", self.options["patience"], lambda: self._audit(may_write=True))
-        if had_ended and self.life.host == 0:  # the first audit's files may be lost
+        had_ended = self.hosts.have_met("end")
+        self.hosts.meet("end", None, lambda _: self._audit(may_write=True), self.options["patience"])
+        if had_ended and self.hosts.leads:  # the first audit's files may be lost
             self._audit(may_write=False)
         self.say("verifying the checkouts")
-        verify_until = self.now() + self.options["verify_seconds"]
+        verify_until = self.hosts.now() + self.options["verify_seconds"]
         launches = (
             (
-                (self._role(slot.index, self._checkout_name(slot), self.path(slot.index)), verify_until),
-                self._environ(client_of(slot.index)),
+                (self._role(slot.index, self._checkout_name(slot), self.checkout(slot.index)), verify_until),
+                self.environ(client_of(slot.index)),
             )
             for slot in self.slots.values()
             if slot.index < self.options["checkouts"]
         )
         endings = self.fleet.map(audit.inspect, launches, CORES, SET_UP_TIMEOUT_S)
         self.life.endings = [msgspec.convert(ending, Ending) for ending in endings if ending]
-        offset_s, error_s = self._measure_clock()
+        self.hosts.measure_clock()
+        offset_s, error_s, _ = self.hosts.clock
         self.life.clock_error_s = max(self.life.clock_error_s, error_s + abs(offset_s - self.life.clock_offset_s))
         self.life.is_complete = True
         self.life.save(self.out)
@@ -188,36 +188,20 @@ class Host:
         for slot in self.slots.values():
             self.kill(slot)
 
-    def _audit(self, *, may_write: bool) -> bytes:
+    def _audit(self, *, may_write: bool) -> None:
         self.say("auditing the store")
-        role = self._role(0, f"audit.{self.life.id}", self.notices / "audit")
-        environ = self._environ("harness") | {"BUCKETLOG_CACHE": "off"}
+        role = self._role(0, f"audit.{self.life.id}", self.scratch / "audit")
+        environ = self.environ("harness") | {"BUCKETLOG_CACHE": "off"}
         try:
             [ending] = self.fleet.map(audit.audit, [((role, may_write), environ)], 1, _ENDING_TIMEOUT_S)
             self.life.store_ending = msgspec.convert(ending, Ending | None)
         except FleetError as error:
             self.fail("did not finish", f"the audit: {error}")
         self.life.save(self.out)
-        return b""
-
-    def _choose_start(self, commit: int) -> bytes:
-        lead_s = _START_LEAD_S + _START_LEAD_A_MEMBER_S * len(self.slots) + _HOSTS_LEAD_S * (self.options["hosts"] > 1)
-        return msgspec.json.encode(Start(self.now() + self._measure_clock()[0] + lead_s, time.time() + lead_s, commit))
-
-    def _measure_clock(self) -> tuple[float, float]:
-        def measure() -> tuple[float, float]:
-            hosts = Hosts(self._meeting.store, f"{self.url}-lab/unused", self.life.host, self.options["hosts"])
-            hosts.measure_clock()
-            return hosts.clock_offset_s, hosts.clock_error_s
-
-        return self._meeting.persist(measure)
 
     def _checkout_name(self, slot: Slot) -> str:
         """A power cut may take a checkout back to its last sync, so each life gives it a new name."""
-        return f"c{self.path(slot.index).name}.{self.life.id}.{slot.disk}"
-
-    def _environ(self, client: str) -> dict[str, str]:
-        return self.store.environ(client=client) | self.environ
+        return f"c{self.checkout(slot.index).name}.{self.life.id}.{slot.disk}"
 
     def _role(self, index: int, checkout: str, path: Path, script: str = "") -> Role:
         return Role(
@@ -228,7 +212,7 @@ class Host:
             path=str(path),
             url=self.url,
             out=str(self.out),
-            notices=str(self.notices),
+            notices=str(self.scratch),
             script=script,
             options=self.options,
             tuning=self.tuning,

@@ -56,7 +56,6 @@ class Link:
             await readable.wait()
         finally:
             loop.remove_reader(self._connection.fileno())
-            self._connection.setblocking(True)  # the loop changed that
         if (message := receive(self._connection)) is None:
             raise ConnectionError("the harness has gone")
         return message.value

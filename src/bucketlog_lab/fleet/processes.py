@@ -7,8 +7,10 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any, Self
 
 from msgspec import msgpack
@@ -62,27 +64,37 @@ class Member:
 
 
 class Fleet:
-    """A context manager. Members inherit no AWS or bucketlog setting but those given to `spawn`."""
+    """A context manager. Members inherit no AWS or bucketlog setting but those given to `spawn`.
+
+    They run this copy of the lab on the product that `python` has installed, which may be of another commit.
+    """
+
+    def __init__(self, python: str = sys.executable) -> None:
+        self._python = python
 
     def __enter__(self) -> Self:
-        allow_many_files()
         self._members: set[Member] = set()
+        self._lab_alone = tempfile.TemporaryDirectory(prefix="bucketlog-")  # its own folder may hold our product too
+        Path(self._lab_alone.name, "bucketlog_lab").symlink_to(Path(__file__).resolve().parents[1])
+        path = os.pathsep.join(filter(None, [self._lab_alone.name, os.environ.get("PYTHONPATH")]))
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._zygote = subprocess.Popen(
-                [sys.executable, "-m", "bucketlog_lab.fleet.zygote", str(theirs.fileno())],
-                env=isolated({}),
+                [self._python, "-P", "-m", "bucketlog_lab.fleet.zygote", str(theirs.fileno())],
+                env=isolated({"PYTHONPATH": path}),
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[theirs.fileno()],
                 start_new_session=True,
             )
+        allow_many_files()  # only now, so that members keep the user's limit
         return self
 
     def __exit__(self, *_: object) -> None:
         os.killpg(self._zygote.pid, signal.SIGKILL)
         self._zygote.wait()
         self._control.close()
+        self._lab_alone.cleanup()
         # The caller may be about to delete the members' folders.
         deadline = time.monotonic() + END_WAIT_S
         for member in self._members:

@@ -1,12 +1,11 @@
-"""Imports the product once, then forks a member for each request. It has no thread and has made no request.
+"""Forks a member for each request, having imported its module as a user's program would at its top.
 
-Members share its imported code, copy-on-write, and its process group. It ends the whole group when the harness
-closes its socket, which also happens when the harness is killed.
+It has no thread and has made no request. The event loop, the collector and lazy imports are left as users have them.
+Members share its process group, which it ends when the harness closes its socket or is killed.
 """
 
+import asyncio
 import contextlib
-import gc
-import importlib
 import os
 import pkgutil
 import signal
@@ -15,21 +14,11 @@ import sys
 import traceback
 from typing import NoReturn
 
-import uvloop
 from msgspec import msgpack
 
-import bucketlog
 from bucketlog_lab.fleet.link import Launch, Link, Message, frame
 
 MAX_LAUNCH_BYTES = 1 << 16
-
-
-def import_product() -> None:
-    """The product imports lazily, which in a member would cost private memory and time during a run."""
-    for module in pkgutil.walk_packages(bucketlog.__path__, "bucketlog."):
-        if not module.name.startswith(("bucketlog.cli", "bucketlog.__main__")):
-            with contextlib.suppress(ImportError):  # it is an error only for a member that needs the module
-                importlib.import_module(module.name)
 
 
 def serve(harness: socket.socket) -> None:
@@ -41,7 +30,6 @@ def serve(harness: socket.socket) -> None:
         launch = msgpack.decode(request, type=Launch)
         for name in launch.function, *launch.preload:
             pkgutil.resolve_name(name)  # imported here, so that members share it
-        gc.freeze()  # or a member's first collection would copy every page that holds an object
         with socket.socket(fileno=descriptors[0]) as connection:
             connection.set_inheritable(False)
             if (pid := os.fork()) == 0:
@@ -55,7 +43,7 @@ def be_member(launch: Launch, connection: socket.socket) -> NoReturn:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         os.environ.update(launch.environ)
         link = Link(connection)
-        link.send(uvloop.run(pkgutil.resolve_name(launch.function)(link, launch.argument)))
+        link.send(asyncio.run(pkgutil.resolve_name(launch.function)(link, launch.argument)))
     except BaseException:
         with contextlib.suppress(OSError):
             connection.sendall(frame(Message(traceback=traceback.format_exc())))
@@ -66,7 +54,6 @@ def be_member(launch: Launch, connection: socket.socket) -> NoReturn:
 def main() -> None:
     with socket.socket(fileno=int(sys.argv[1])) as harness:
         try:
-            import_product()
             serve(harness)
         except ConnectionError:
             pass

@@ -7,7 +7,7 @@ and `disk/` keeps the objects.
 from bucketlog_lab.store.control import StoreControl, StoreError
 from bucketlog_lab.store.faults import Fault
 from bucketlog_lab.store.local import LocalStore
-from bucketlog_lab.store.settings import READ_ONLY_CLIENT, SECRET_KEY
+from bucketlog_lab.store.settings import READ_ONLY_CLIENT, SECRET_KEY, SiteLink
 from bucketlog_lab.store.stats import Stats
 
-__all__ = ["READ_ONLY_CLIENT", "SECRET_KEY", "Fault", "LocalStore", "Stats", "StoreControl", "StoreError"]
+__all__ = ["READ_ONLY_CLIENT", "SECRET_KEY", "Fault", "LocalStore", "SiteLink", "Stats", "StoreControl", "StoreError"]

@@ -2,9 +2,9 @@
 
 import http.client
 import time
-from collections.abc import Sequence
-from contextlib import closing
-from typing import Literal
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from typing import Literal, NamedTuple
 from urllib.parse import quote, unquote_plus, urlencode, urlsplit
 from xml.etree import ElementTree
 
@@ -18,13 +18,24 @@ from bucketlog_lab.store.settings import (
     SECRET_KEY,
     FaultChange,
     Settings,
+    SiteLink,
     client_environ,
 )
 from bucketlog_lab.store.stats import Row, Stats
 
+CLOCK_SAMPLES = 10
+
 
 class StoreError(Exception):
     """The test store could not be started or reached, or refused a control request."""
+
+
+class Clock(NamedTuple):
+    """How the monotonic clock of the store's host stands to others."""
+
+    offset_s: float  # add this to `time.monotonic()` here
+    error_s: float
+    epoch_s: float  # add this to it for the store's Unix time
 
 
 class StoreControl:
@@ -76,6 +87,10 @@ class StoreControl:
     def set_profile(self, profile: str | None) -> None:
         self._call("configure", {"profile": profile})
 
+    def set_links(self, links: Mapping[str, SiteLink]) -> None:
+        """Put each of these sites behind its link, and no other. The client `far.alice` is at the site `far`."""
+        self._call("configure", {"links": links})
+
     def set_idle_close(self, seconds: float | None) -> None:
         self._call("configure", {"idle_close_s": seconds})
 
@@ -114,9 +129,17 @@ class StoreControl:
         """The coordinator's process id, then the workers'."""
         return msgspec.json.decode(self._call("pids"), type=list[int])
 
-    def clock(self) -> float:
-        """`time.monotonic()` on the store's host, for comparing times across hosts."""
-        return msgspec.json.decode(self._call("clock"), type=float)
+    def clock(self) -> Clock:
+        """From the fastest of several round trips, on one connection: a handshake would make a trip lopsided."""
+        readings = []
+        with self._connected() as connection:
+            for _ in range(CLOCK_SAMPLES):
+                sent = time.monotonic()
+                _, answer = self._ask(connection, "POST", f"/{CONTROL_BUCKET}/clock")
+                half_trip_s = (time.monotonic() - sent) / 2
+                theirs, unix_time = msgspec.json.decode(answer)
+                readings.append(Clock(theirs - sent - half_trip_s, half_trip_s, unix_time - theirs))
+        return min(readings, key=lambda reading: reading.error_s)
 
     def read(self, key: str) -> bytes | None:
         """Like `write`, `delete` and `list`, this takes a key or an s3:// URL, meets no fault and is not counted."""
@@ -151,16 +174,27 @@ class StoreControl:
         return self._request("POST", f"/{CONTROL_BUCKET}/{name}", msgspec.json.encode(argument))[1]
 
     def _request(self, method: str, path: str, body: bytes = b"", allowed: int = 200) -> tuple[int, bytes]:
+        with self._connected() as connection:
+            return self._ask(connection, method, path, body, allowed)
+
+    @contextmanager
+    def _connected(self) -> Iterator[http.client.HTTPConnection]:
         address = urlsplit(self.endpoint)
         if address.scheme != "http" or not address.netloc:
             raise StoreError(f"{self.endpoint!r} is not a test store's endpoint; give one like http://127.0.0.1:9000")
         try:
             with closing(http.client.HTTPConnection(address.netloc, timeout=self.timeout_s)) as connection:
-                connection.request(method, path, body, {CONTROL_HEADER: "1"})
-                reply = connection.getresponse()
-                answer = reply.read()
+                connection.connect()
+                yield connection
         except (OSError, http.client.HTTPException) as error:
             raise StoreError(f"no test store answers at {self.endpoint} ({error}); is it running?") from None
+
+    def _ask(
+        self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes = b"", allowed: int = 200
+    ) -> tuple[int, bytes]:
+        connection.request(method, path, body, {CONTROL_HEADER: "1"})
+        reply = connection.getresponse()
+        answer = reply.read()
         if reply.status >= 300 and reply.status != allowed:
             raise StoreError(f"{self.endpoint} refused {method} {path}: {answer.decode(errors='replace')[:500]}")
         return reply.status, answer

@@ -74,7 +74,7 @@ class LocalStore(StoreControl):
         self._process = None
 
     def restart(self) -> None:
-        """Serve again with the same folder, port and profile, killing first if need be. Faults and counts are lost."""
+        """Serve again with the same folder, port and profile, killing first if need be. The rest is forgotten."""
         self.kill()
         command = [sys.executable, "-m", "bucketlog_lab", "store", "serve", "--exit-with-stdin"]
         command += [f"--folder={self.folder}", f"--host={self.host}", f"--port={self.port}"]

@@ -17,6 +17,7 @@ CONTROL_HEADER: Final = "x-bucketlog-lab"
 CONTROL_BUCKET: Final = "_control"  # not a legal bucket name
 
 P99_STANDARD_DEVIATIONS: Final = 2.326
+MAX_LINKS: Final = 16
 
 
 class Latency(Struct, frozen=True):
@@ -50,17 +51,36 @@ PROFILES: Final = {
 }
 
 
+class SiteLink(Struct, frozen=True, forbid_unknown_fields=True):
+    """The network between a site and the store. All the site's clients share `bytes_per_s`, in each direction."""
+
+    round_trip_s: float
+    bytes_per_s: float
+
+    def __post_init__(self) -> None:
+        if not (0 <= self.round_trip_s <= 60 and 1 <= self.bytes_per_s < math.inf):
+            raise ValueError("a link needs a round trip of 0 to 60 s, and a finite rate of at least a byte a second")
+
+
+def site_of(client: str) -> str:
+    """The access key id `far.alice` is at the site `far`. One without a dot is at none."""
+    return client.rpartition(".")[0]
+
+
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     profile: str | None = None
     seed: int = 0
     idle_close_s: float | None = None
     clock_offset_s: float = 0.0
+    links: dict[str, SiteLink] = {}  # by site
 
     def __post_init__(self) -> None:
         if self.profile is not None and self.profile not in PROFILES:
             raise ValueError(f"there is no profile {self.profile!r}; choose from {', '.join(PROFILES)}")
         if not abs(self.clock_offset_s) < 1e9:
             raise ValueError("the clock can be set off by 30 years at most")
+        if len(self.links) > MAX_LINKS:
+            raise ValueError(f"at most {MAX_LINKS} sites can have links")
 
 
 class FaultChange(Struct, frozen=True):

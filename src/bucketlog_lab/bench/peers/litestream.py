@@ -11,7 +11,7 @@ import msgspec
 from bucketlog import aio
 from bucketlog_lab.bench.dataset import Seed, seeded_record
 from bucketlog_lab.bench.footprint import Footprint, run_measured
-from bucketlog_lab.bench.rig import Rig
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.fleet import Link
 
 SAMPLED_RECORDS = 1000
@@ -21,21 +21,21 @@ def is_installed() -> bool:
     return shutil.which("litestream") is not None
 
 
-def replicate(rig: Rig, checkout: Path, seed: Seed) -> None:
+def replicate(harness: BenchHarness, checkout: Path, seed: Seed) -> None:
     """Slow, so it is done once for a store."""
-    if rig.store.read(marker := f"{rig.url}-lab/litestream") is None:
-        rig.say("building Litestream's database and replica")
-        with tempfile.TemporaryDirectory(dir=rig.folder) as scratch:
-            rig.call(_build_database, (str(checkout), f"{scratch}/records.db", seed.commit))
-            _litestream(rig, Path(scratch), "replicate", "-once", "-force-snapshot")
-        rig.store.write(marker, b"replicated")
+    if harness.store.read(marker := f"{harness.url}-lab/litestream") is None:
+        harness.say("building Litestream's database and replica")
+        with tempfile.TemporaryDirectory(dir=harness.folder) as scratch:
+            harness.call(_build_database, (str(checkout), f"{scratch}/records.db", seed.commit))
+            _litestream(harness, Path(scratch), "replicate", "-once", "-force-snapshot")
+        harness.store.write(marker, b"replicated")
 
 
-def restore(rig: Rig, seed: Seed) -> tuple[Footprint, bool]:
+def restore(harness: BenchHarness, seed: Seed) -> tuple[Footprint, bool]:
     """And whether the copy has the right count, and the right value for a sample of keys."""
-    rig.say("restoring with Litestream")
-    with tempfile.TemporaryDirectory(dir=rig.folder) as scratch:
-        used = _litestream(rig, Path(scratch), "restore", f"{scratch}/records.db")
+    harness.say("restoring with Litestream")
+    with tempfile.TemporaryDirectory(dir=harness.folder) as scratch:
+        used = _litestream(harness, Path(scratch), "restore", f"{scratch}/records.db")
         with closing(sqlite3.connect(f"{scratch}/records.db")) as db:
             is_right = db.execute("SELECT count(*) FROM records").fetchone() == (seed.records,)
             for key, value in map(seeded_record, range(0, seed.records, max(1, seed.records // SAMPLED_RECORDS))):
@@ -44,13 +44,13 @@ def restore(rig: Rig, seed: Seed) -> tuple[Footprint, bool]:
     return used, is_right
 
 
-def _litestream(rig: Rig, scratch: Path, command: str, *arguments: str) -> Footprint:
-    environ, (bucket, _, prefix) = rig.environ("litestream"), rig.url.removeprefix("s3://").partition("/")
+def _litestream(harness: BenchHarness, scratch: Path, command: str, *arguments: str) -> Footprint:
+    environ, (bucket, _, prefix) = harness.environ("litestream"), harness.url.removeprefix("s3://").partition("/")
     replica = {
         "type": "s3",
         "bucket": bucket,
         "path": f"{prefix}-litestream",
-        "endpoint": rig.store.endpoint,
+        "endpoint": harness.store.endpoint,
         "region": "us-east-1",
         "access-key-id": environ["AWS_ACCESS_KEY_ID"],
         "secret-access-key": environ["AWS_SECRET_ACCESS_KEY"],

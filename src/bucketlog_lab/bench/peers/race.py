@@ -11,9 +11,9 @@ from typing import Any, NamedTuple
 import msgspec
 
 from bucketlog_lab.bench import dataset
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import systems
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.rig import Rig
 from bucketlog_lab.fleet import Link
 
 FINISH_S = 180.0
@@ -49,11 +49,11 @@ def add_arguments(parser: argparse.ArgumentParser, *default: str) -> None:
     parser.add_argument("--peers", nargs="*", choices=PEERS, default=list(default), help="to run too (%(default)s)")
 
 
-def run(rig: Rig, writers: int) -> None:
-    if rig.hosts.leads:
-        installed = [name for name in rig.args.peers if importlib.util.find_spec(PEERS[name].package)]
-        rig.record.notes["peers"] = {name: _race(rig, name, writers) for name in installed}
-    rig.hosts.exchange()
+def run(harness: BenchHarness, writers: int) -> None:
+    if harness.hosts.leads:
+        installed = [name for name in harness.args.peers if importlib.util.find_spec(PEERS[name].package)]
+        harness.record.notes["peers"] = {name: _race(harness, name, writers) for name in installed}
+    harness.hosts.exchange()
 
 
 def add_rows(report: Report, writers: int) -> None:
@@ -80,23 +80,24 @@ def add_rows(report: Report, writers: int) -> None:
             report.problems.append(f"{name} acknowledged {len(waits)} commits and holds {race.stored}")
 
 
-def _race(rig: Rig, name: str, writers: int) -> Race:
-    rig.say(f"running {name}")
-    url = f"{rig.url}-lab/peers/{rig.record.run}/{name}"
-    rig.set_profile(timed=False)
-    rig.call(_create, (name, url))
-    rig.set_profile(timed=True)
+def _race(harness: BenchHarness, name: str, writers: int) -> Race:
+    harness.say(f"running {name}")
+    url = f"{harness.url}-lab/peers/{harness.run}/{name}"
+    harness.set_profile(timed=False)
+    harness.call(_create, (name, url))
+    harness.set_profile(timed=True)
+    # Each writer sits where bucketlog's did, and a peer's only process is in the cloud.
     groups = [list(range(writers))] if PEERS[name].one_process else [[writer] for writer in range(writers)]
-    members = [rig.fleet.spawn(_write, (name, url, group), rig.environ(f"{name}-{group[0]}")) for group in groups]
-    rig.fleet.hear(members, FINISH_S)
-    before = rig.traffic()
-    rig.fleet.tell(members, time.monotonic() + rig.args.seconds)
-    answers = rig.fleet.hear(members, rig.args.seconds + FINISH_S)
-    requests = (rig.traffic() - before).total
-    rig.fleet.forget(members)
-    rig.set_profile(timed=False)
+    members = [harness.fleet.spawn(_write, (name, url, group), harness.member_environ(group[0])) for group in groups]
+    harness.fleet.hear(members, FINISH_S)
+    before = harness.store.stats()
+    harness.fleet.tell(members, time.monotonic() + harness.args.seconds)
+    answers = harness.fleet.hear(members, harness.args.seconds + FINISH_S)
+    requests = (harness.store.stats() - before).requests()
+    harness.fleet.forget(members)
+    harness.set_profile(timed=False)
     attempts = msgspec.convert([attempt for answer in answers.values() for attempt in answer], list[Attempt])
-    return Race(attempts, requests, rig.call(_count, (name, url)))
+    return Race(attempts, requests, harness.call(_count, (name, url)))
 
 
 async def _open(name: str, url: str, create: bool = False) -> systems.System:

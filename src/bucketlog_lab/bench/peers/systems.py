@@ -8,11 +8,6 @@ from typing import Any, Protocol
 
 from msgspec import json
 
-from bucketlog.bucket.interface import CREATE, Fetched, Stored
-from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.bucket.settings import parse_location
-from bucketlog.environment import Environment
-
 Records = dict[str, bytes]
 REQUEST_TIMEOUT_S = 10.0
 
@@ -29,22 +24,27 @@ class PlainLoop:
     """Read one object, swap it, and back off after a lost race. It keeps no history, and uses bucketlog's client."""
 
     async def open(self, url: str, create: bool) -> None:
-        self._bucket = S3Bucket(url, Environment())
+        # Not at the top: these are private, and a product of another commit may keep them elsewhere.
+        from bucketlog.bucket import interface, s3
+        from bucketlog.environment import Environment
+
+        self._replies = interface
+        self._bucket = s3.S3Bucket(url, Environment())
         if create:
-            await self._bucket.put("log", json.encode([0, {}]), replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+            await self._bucket.put("log", json.encode([0, {}]), replaces=interface.CREATE, timeout_s=REQUEST_TIMEOUT_S)
 
     async def commit(self, records: Records) -> None:
         for attempt in itertools.count():
-            if isinstance(current := await self._bucket.get("log", timeout_s=REQUEST_TIMEOUT_S), Fetched):
+            if isinstance(current := await self._bucket.get("log", timeout_s=REQUEST_TIMEOUT_S), self._replies.Fetched):
                 body = json.encode([json.decode(current.body)[0] + 1, records])
                 reply = await self._bucket.put("log", body, replaces=current.etag, timeout_s=REQUEST_TIMEOUT_S)
-                if isinstance(reply, Stored):
+                if isinstance(reply, self._replies.Stored):
                     return
             await asyncio.sleep(random.uniform(0, min(2.0, 0.05 * 2**attempt)))
 
     async def commits_stored(self) -> int:
         current = await self._bucket.get("log", timeout_s=REQUEST_TIMEOUT_S)
-        if not isinstance(current, Fetched):
+        if not isinstance(current, self._replies.Fetched):
             raise OSError(f"the plain loop's object cannot be read: {current}")
         return int(json.decode(current.body)[0])
 
@@ -105,11 +105,11 @@ class Slate:
 def slate_location(url: str) -> tuple[str, Any]:
     from slatedb import uniffi
 
-    location = parse_location(url)
+    bucket, _, prefix = url.removeprefix("s3://").partition("/")
     builder = uniffi.ObjectStoreBuilder(uniffi.ObjectStoreType.S3)
-    for name, value in (_object_store_options() | {"aws_bucket": location.bucket}).items():
+    for name, value in (_object_store_options() | {"aws_bucket": bucket}).items():
         builder.with_config(name, value)
-    return location.prefix.rstrip("/"), builder.build()
+    return prefix.rstrip("/"), builder.build()
 
 
 def _object_store_options() -> dict[str, str]:

@@ -1,6 +1,6 @@
-"""One module a workload. Each has `add_arguments(parser)`, `measure(rig)` and `report(results) -> Report`.
+"""One module a workload. Each has `add_arguments(parser)`, `measure(harness)` and `report(results)`.
 
-`measure` runs on every host and leaves its findings in `rig.record`. `report` sees the records of all hosts.
+`measure` runs on every host and leaves its findings in `harness.record`. `report` sees the records of all hosts.
 """
 
 WORKLOADS = {
@@ -14,7 +14,11 @@ WORKLOADS = {
     "counter": "200 writers add to one key",
     "transact": "writers read and rewrite one key in transactions",
     "one-shot": "a burst of `bucketlog put` commands",
-    "big-commit": "small commits beside one of 200,000 records",
+    "transfers": "200 writers move money between Zipf accounts in transactions",
+    "guests": "far, slow or exiting writers join near ones that are already busy",
+    "big-commit": "a write of 200,000 records, alone and then beside 50 commits a second",
+    "gathered": "one process gathers 100,000 puts",
+    "many-leases": "one process holds 10,000 leases, and writes under each",
     "herd": "800 checkouts, each 5,000 commits behind, catch up together",
     "jobs": "1,400 runners do 15,000 trivial jobs, with or without faults",
     "idle-start": "single jobs are submitted to an idle fleet",

@@ -16,11 +16,12 @@ import msgspec
 from bucketlog import aio
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.dataset import Checksum, seeded_record, written_value, zipf_rank
-from bucketlog_lab.bench.footprint import BUCKETLOG, Footprint, run_measured
+from bucketlog_lab.bench.footprint import Footprint, run_measured
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import SET_UP_TIMEOUT_S, Rig, count
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S, count
 
 TASKS = 600
 HOUR_S = 3600
@@ -35,41 +36,41 @@ def _absences(hours: int) -> list[int]:
     return sorted({min(hours, absence) for absence in (1, 24, hours)})
 
 
-def measure(rig: Rig) -> None:
-    churn.require_one_host(rig)
-    seed, hours, notes = rig.seed(), rig.args.hours, rig.record.notes
-    checkouts = {absence: rig.checkout(number) for number, absence in enumerate(_absences(hours), 1)}
+def measure(harness: BenchHarness) -> None:
+    churn.require_one_host(harness)
+    seed, hours, notes = harness.seed(), harness.args.hours, harness.record.notes
+    checkouts = {absence: harness.checkout(number) for number, absence in enumerate(_absences(hours), 1)}
     # No part cache, which would hand them the parts that the others have.
-    environ = rig.environ("absent") | {"BUCKETLOG_CACHE": "off"}
-    rig.join([0])
-    rig.say(f"making {hours} hours of history")
-    task = (str(rig.checkout(0)), rig.record.run, rig.args.commits)
-    writer = rig.fleet.spawn(_make_history, task, rig.environ("harness"))
+    environ = harness.environ("absent") | {"BUCKETLOG_CACHE": "off"}
+    harness.join([0])
+    harness.say(f"making {hours} hours of history")
+    task = (str(harness.checkout(0)), harness.run, harness.args.commits)
+    writer = harness.fleet.spawn(_make_history, task, harness.environ("harness"))
     for hour in range(hours):
-        rig.fleet.hear([writer], SET_UP_TIMEOUT_S)
+        harness.fleet.hear([writer], SET_UP_TIMEOUT_S)
         if checkout := checkouts.get(hours - hour):
             checkout.mkdir(exist_ok=True)
-            run_measured([BUCKETLOG, "-C", checkout, "join", rig.url], environ)
-        rig.store.set_clock_offset((hour + 1) * HOUR_S)
-        rig.fleet.tell([writer], True)
-    rig.fleet.hear([writer], SET_UP_TIMEOUT_S)
-    rig.fleet.tell([writer], False)
-    checksum, commit = rig.fleet.hear([writer], SET_UP_TIMEOUT_S)[writer]
-    rig.set_profile(timed=True)
-    rig.say("catching up")
+            run_measured([harness.command, "-C", checkout, "join", harness.url], environ)
+        harness.store.set_clock_offset((hour + 1) * HOUR_S)
+        harness.fleet.tell([writer], True)
+    harness.fleet.hear([writer], SET_UP_TIMEOUT_S)
+    harness.fleet.tell([writer], False)
+    checksum, commit = harness.fleet.hear([writer], SET_UP_TIMEOUT_S)[writer]
+    harness.set_profile(timed=True)
+    harness.say("catching up")
     for absence, checkout in checkouts.items():
-        before = rig.traffic("absent")
-        used = run_measured([BUCKETLOG, "-C", checkout, "sync", "--json"], environ)
-        traffic = rig.traffic("absent") - before
-        notes[str(absence)] = used, traffic.total, traffic.bytes_out
+        before = harness.store.stats("absent")
+        used = run_measured([harness.command, "-C", checkout, "sync", "--json"], environ)
+        traffic = harness.store.stats("absent") - before
+        notes[str(absence)] = used, traffic.requests(), traffic.bytes_out()
         if msgspec.json.decode(used.output)["commit"] != commit:
-            churn.note_problem(rig, f"the checkout that was {absence} h behind did not reach commit {commit}")
+            churn.note_problem(harness, f"the checkout that was {absence} h behind did not reach commit {commit}")
     notes["head_bytes"], notes["objects"] = (
-        len(rig.store.read(f"{rig.url}/head") or b""),
-        len(rig.store.list(f"{rig.url}/")),
+        len(harness.store.read(f"{harness.url}/head") or b""),
+        len(harness.store.list(f"{harness.url}/")),
     )
     for checkout in checkouts.values():
-        churn.check_contents(rig, checkout, seed, Checksum(*checksum))
+        churn.check_contents(harness, checkout, seed, Checksum(*checksum))
 
 
 async def _make_history(link: Link, task: tuple[str, str, int]) -> tuple[Checksum, int]:

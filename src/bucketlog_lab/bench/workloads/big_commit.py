@@ -1,55 +1,97 @@
-"""Writers make small commits at an easy pace, and halfway through one checkout makes a huge one."""
+"""One cloud checkout makes a huge write in a quiet store, and then another amid a steady stream of small commits.
+
+The small commits touch other keys, and go on until the second write has ended.
+"""
 
 import argparse
 import asyncio
+import io
 import math
+from typing import Any
 
-from bucketlog_lab.bench import closed_loop
+import msgspec
+
+from bucketlog import Unavailable
+from bucketlog_lab.bench import closed_loop, dataset
 from bucketlog_lab.bench.actor import Actor
-from bucketlog_lab.bench.records import Outcome, Results
+from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.layout import Layout
+from bucketlog_lab.bench.records import Outcome, Results, Write
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.bench.trial import Scenario, run_trial
+from bucketlog_lab.fleet.harness import count
+
+LOOK_S = 0.1
+GIVE_UP_S = 300.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    closed_loop.add_arguments(parser, seconds=20, writers=32)
+    closed_loop.add_arguments(parser, seconds=10, writers=32)
+    parser.add_argument("--rate", type=count, default=50, help="small commits a second (%(default)s)")
     parser.add_argument("--big-records", type=count, default=200_000, help="(%(default)s)")
-    parser.add_argument("--gap-s", type=float, default=0.5, help="a small writer's mean rest (%(default)s)")
+    parser.add_argument("--by", choices=["commit", "transact", "import"], default="commit", help="(%(default)s)")
+
+
+async def write_big(actor: Actor, label: str) -> None:
+    """Then it says so in a small commit, since the big one may have been refused."""
+    ranks = range(dataset.ZIPF_KEYS, dataset.ZIPF_KEYS + actor.options["big_records"])
+    records = {actor.key(rank): actor.value() for rank in ranks}
+    lines = msgspec.json.Encoder().encode_lines([{"key": key, "value": value} for key, value in records.items()])
+
+    async def rewrite(tx: Any) -> None:
+        for key, value in records.items():
+            write.expect[key] = (await tx.get(key)).version
+            tx.put(key, value)
+
+    with actor.writing(Write(actor.index, 0.0, records, label=label)) as write:
+        if actor.options["by"] == "commit":
+            write.commit = (await actor.db.commit(put=records)).commit
+        elif actor.options["by"] == "import":
+            write.commit = (await actor.db.import_file(io.BytesIO(lines), format="jsonl")).commit
+        else:
+            await actor.db.transact(rewrite)
+    while (await actor.commit({actor.key(0): label})).outcome is not Outcome.SAVED:
+        pass
 
 
 async def act(actor: Actor) -> None:
-    async def rest_and_commit() -> None:
-        await asyncio.sleep(actor.random.uniform(0, 2 * actor.options["gap_s"]))
-        await actor.commit_typical("small")
+    if actor.index == 0:
+        await write_big(actor, "alone")
+        await asyncio.sleep(actor.options["seconds"])
+        await write_big(actor, "big")
+        return
 
-    if actor.index < actor.options["writers"]:
-        await closed_loop.repeat(actor, rest_and_commit)
-    else:
-        records = {actor.key(rank): actor.value() for rank in range(1, 1 + actor.options["big_records"])}
-        await actor.sleep_until(actor.options["seconds"] / 2)
-        await actor.commit(records, label="big")
+    async def last_ended() -> object:
+        try:
+            return (await actor.db.get(actor.key(0))).value
+        except Unavailable:
+            return None
+
+    while not await last_ended():
+        await asyncio.sleep(LOOK_S)
+    async with asyncio.TaskGroup() as tasks:
+        while await last_ended() != "big":
+            tasks.create_task(actor.commit_typical("small"))
+            await asyncio.sleep(actor.random.expovariate(actor.options["rate"] / actor.options["writers"]))
 
 
-def measure(rig: Rig) -> None:
-    closed_loop.run(rig, rig.args.writers + 1, act)
+def measure(harness: BenchHarness) -> None:
+    run_trial(harness, Scenario(layout=Layout.reference(harness.args.writers + 1), act=act, give_up_s=GIVE_UP_S))
 
 
 def report(results: Results) -> Report:
-    options = results.options
-    title = f"{options['writers']} writers beside one commit of {options['big_records']:,} records"
-    report = Report(results, title, ["big_s", "before_p99_s", "beside_p99_s"])
+    title = "{big_records:,} records by {by}, alone and beside {rate} commits a second".format(**results.options)
+    report = Report(results, title, ["alone_s", "big_s", "before_p99_s", "beside_p99_s"])
     report.add_outcomes()
-    (big,) = (write for write in results.writes if write.label == "big")
+    bigs = {write.label: write for write in results.writes if write.label in ("alone", "big")}
+    for label, row in ("alone", "the big write, alone"), ("big", "the same, amid others"):
+        if (big := bigs.get(label)) and big.outcome is Outcome.SAVED:
+            report.add(row, f"saved in {big.wait_s:.2f} s", **{f"{label}_s": big.wait_s})
+        else:
+            report.add(row, f"NOT saved: {big.outcome if big else 'not reached'}", **{f"{label}_s": math.inf})
+    began = bigs["big"].called if "big" in bigs else math.inf
     small = [write for write in results.writes if write.label == "small"]
-    saved = big.outcome is Outcome.SAVED
-    text = f"saved in {big.wait_s:.2f} s" if saved else f"NOT saved: {big.outcome}"
-    report.add("the big commit", text, big_s=big.wait_s if saved else math.inf)
-    report.add_visibility([big], "  visible", "big_visible")
-    # Small writers feel it from its call until the last of them has applied it.
-    felt_until = max(big.returned, big.called + report.figures["big_visible_max_s"]) if saved else math.inf
-    report.add_waits([write for write in small if write.returned < big.called], "small, before it", "before")
-    beside = [write for write in small if write.returned >= big.called and write.called <= felt_until]
-    report.add_waits(beside, "small, beside it", "beside")
-    report.add_waits([write for write in small if write.called > felt_until], "small, after it", "after")
+    report.add_waits([write for write in small if write.returned < began], "small, before it", "before")
+    report.add_waits([write for write in small if write.returned >= began], "small, beside it", "beside")
     report.add_costs_and_checks()
     return report

@@ -6,20 +6,23 @@ A write that is refused or fails is counted and followed by a new one, so the fu
 import argparse
 import asyncio
 import math
+from collections.abc import Sequence
 from typing import Any
 
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.layout import Layout, evenly
 from bucketlog_lab.bench.records import Outcome, Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig, count
 from bucketlog_lab.bench.trial import Members, Scenario, run_trial
+from bucketlog_lab.fleet.harness import count
 
 START_SPREAD_S = 1.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--checkouts", type=count, default=2000, help="processes, all awake (%(default)s)")
-    parser.add_argument("--writers", type=count, help="of them that write (seven in ten)")
+    parser.add_argument("--writers", type=count, help="of them that write (seven in ten of each site)")
     parser.add_argument("--commits", type=count, help="in all (2.5 for each checkout)")
     parser.add_argument("--give-up-s", type=float, default=600, help="stop and report what was saved (%(default)s)")
     parser.add_argument("--fault", choices=["kill-combiner", "pause-combiner"])
@@ -27,10 +30,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--pause-s", type=float, default=3.0, help="before a paused combiner wakes (%(default)s)")
 
 
-def sizes(options: dict[str, Any]) -> tuple[int, int]:
-    """Writers and commits."""
+def shares(writers: Sequence[int], commits: int) -> dict[int, int]:
+    """Each writer's commits. Those that make one more are spread over the sites too."""
+    return {
+        writer: (rank + 1) * commits // len(writers) - rank * commits // len(writers)
+        for rank, writer in enumerate(writers)
+    }
+
+
+def plan(options: dict[str, Any]) -> dict[int, int]:
     checkouts = options["checkouts"]
-    return min(checkouts, options["writers"] or math.ceil(checkouts * 7 / 10)), options["commits"] or checkouts * 5 // 2
+    writers = min(checkouts, options["writers"] or math.ceil(checkouts * 7 / 10))
+    return shares(evenly(writers, checkouts), options["commits"] or checkouts * 5 // 2)
 
 
 async def save(actor: Actor, commits: int) -> None:
@@ -45,32 +56,44 @@ async def strike_if_combining(actor: Actor) -> None:
         actor.strike(actor.options["fault"].removesuffix("-combiner"))
 
 
+async def prepare(actor: Actor) -> None:
+    await actor.open(follow=True)
+    actor.plan = plan(actor.options).get(actor.index, 0)
+
+
 async def act(actor: Actor) -> None:
-    writers, commits = sizes(actor.options)
-    if actor.index < writers:
-        async with asyncio.TaskGroup() as tasks:
-            if actor.options["fault"]:
-                tasks.create_task(strike_if_combining(actor))
-            await actor.sleep_until(actor.random.uniform(0, START_SPREAD_S))
-            await save(actor, len(range(actor.index, commits, writers)))
+    async with asyncio.TaskGroup() as tasks:
+        if actor.options["fault"]:
+            tasks.create_task(strike_if_combining(actor))
+        await actor.sleep_until(actor.random.uniform(0, START_SPREAD_S))
+        await save(actor, actor.plan)
 
 
-def resume_the_paused(rig: Rig, members: Members) -> None:
-    rig.hosts.sleep_until(rig.record.start + rig.args.fault_at_s + rig.args.pause_s)
+def resume_the_paused(harness: BenchHarness, members: Members) -> None:
+    harness.hosts.sleep_until(harness.record.start + harness.args.fault_at_s + harness.args.pause_s)
     for member in members.values():
         if member.paused:
             member.resume()
 
 
-def measure(rig: Rig) -> None:
-    during = resume_the_paused if rig.args.fault == "pause-combiner" else None
-    run_trial(rig, Scenario(checkouts=rig.args.checkouts, act=act, during=during, give_up_s=rig.args.give_up_s))
+def measure(harness: BenchHarness) -> None:
+    during = resume_the_paused if harness.args.fault == "pause-combiner" else None
+    run_trial(
+        harness,
+        Scenario(
+            layout=Layout.reference(harness.args.checkouts),
+            prepare=prepare,
+            act=act,
+            during=during,
+            give_up_s=harness.args.give_up_s,
+        ),
+    )
 
 
 def report(results: Results) -> Report:
     options = results.options
-    writers, commits = sizes(options)
-    title = f"{writers:,} writers among {options['checkouts']:,} checkouts make {commits:,} commits"
+    owed = plan(options)
+    title = f"{len(owed):,} writers among {options['checkouts']:,} checkouts make {sum(owed.values()):,} commits"
     report = Report(
         results, title, ["saved", "refused", "all_saved_s", "saved_p99_s", "visible_p50_s", "visible_p99_s"]
     )
@@ -83,9 +106,8 @@ def report(results: Results) -> Report:
             report.problems.append("nobody was combining at --fault-at-s, so the fault was not tested")
     for trace in struck:
         if trace.struck == "kill":  # the rest of its share dies with it
-            commits -= len(range(trace.member, sizes(options)[1], writers))
-            commits += sum(write.outcome is Outcome.SAVED for write in trace.writes)
-    last = report.add_all_saved(commits)
+            owed[trace.member] = sum(write.outcome is Outcome.SAVED for write in trace.writes)
+    last = report.add_all_saved(owed)
     report.add_visibility(results.writes)
     report.add_waits(results.writes)
     report.add_costs_and_checks(busy_until=last)

@@ -1,15 +1,14 @@
 """Every runner holds one long job while the store throttles. No job may be cut short or started again."""
 
 import argparse
-from collections import Counter
 
-from bucketlog.jobs.model import RunningJob
+from bucketlog import RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig
 from bucketlog_lab.bench.trial import Members
 from bucketlog_lab.store import Fault
 
@@ -27,12 +26,15 @@ async def act(actor: Actor) -> None:
     await Hand(actor).play(job_fleet.one_job_each, body)
 
 
-def throttle(rig: Rig, _: Members) -> None:
-    job_fleet.fault_while_busy(rig, Fault("slow_down", probability=rig.args.share), rig.args.seconds)
+def throttle(harness: BenchHarness, _: Members) -> None:
+    # A delay too short to matter makes the store count the reads of heartbeats.
+    counter = Fault("latency", method="GET,LIST", prefix=f"{harness.url}/leases/", seconds=1e-9)
+    faults = [counter, Fault("slow_down", probability=harness.args.share)]
+    job_fleet.fault_while_busy(harness, faults, harness.args.seconds)
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act, throttle)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act, throttle)
 
 
 def report(results: Results) -> JobReport:
@@ -43,9 +45,7 @@ def report(results: Results) -> JobReport:
     held, lost = sum(note.at < began for note in report.notes["start"]), len(report.notes["cut"])
     taken = len(report.notes["start"]) - len(report.starts)
     report.add("leases", f"{held:,} held from the start, {lost} lost, {taken} taken", held=held, lost=lost, taken=taken)
-    kinds = Counter(note.job for note in report.notes["watch"] if began <= note.at < began + seconds)
-    rate = kinds.total() / seconds
-    text = ", ".join(f"{times:,} {kind}" for kind, times in sorted(kinds.items()))
-    report.add("watching", f"{rate:.1f} requests a second: {text}", watch_requests_per_s=rate)
+    rate = results.lead.notes["fired"][0] / seconds
+    report.add("watching", f"{rate:.1f} reads and listings of heartbeats a second", watch_requests_per_s=rate)
     report.require_single_starts()
     return report.finish()

@@ -10,18 +10,20 @@ import subprocess
 import time
 
 from bucketlog import aio
-from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.dataset import Checksum, run_key, written_value
-from bucketlog_lab.bench.footprint import BUCKETLOG, kilobytes
+from bucketlog_lab.bench.footprint import kilobytes
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.bench.workloads.everyday import IDLE_AFTER_S
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.machine import isolated, process_cpu_s
 
 COMMITS_PER_S = 2
 SETTLE_S = 3.0
+IDLE_POLL_S = 15.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,35 +33,35 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def _phases(only_awake: bool) -> dict[str, tuple[float, float]]:
     """When each begins, and the time between its polls."""
-    return {"awake": (0.0, 1.0)} | ({} if only_awake else {"idle": (Tuning().idle_after_s, Tuning().idle_poll_s)})
+    return {"awake": (0.0, 1.0)} | ({} if only_awake else {"idle": (IDLE_AFTER_S, IDLE_POLL_S)})
 
 
-def measure(rig: Rig) -> None:
-    churn.require_one_host(rig)
-    seed, written, quiet = rig.seed(), Checksum(), subprocess.DEVNULL
-    rig.join(range(2))
-    rig.set_profile(timed=True)
-    rig.say("following")
-    command = [str(BUCKETLOG), "-C", str(rig.checkout(1)), "follow"]
-    with subprocess.Popen(command, env=isolated(rig.environ("follower")), stdout=quiet, stderr=quiet) as follower:
+def measure(harness: BenchHarness) -> None:
+    churn.require_one_host(harness)
+    seed, written, quiet = harness.seed(), Checksum(), subprocess.DEVNULL
+    harness.join(range(2))
+    harness.set_profile(timed=True)
+    harness.say("following")
+    command = [str(harness.command), "-C", str(harness.checkout(1)), "follow"]
+    with subprocess.Popen(command, env=isolated(harness.environ("follower")), stdout=quiet, stderr=quiet) as follower:
         try:
             started = time.monotonic() + SETTLE_S
-            for phase, (begins_s, poll_s) in _phases(rig.args.only_awake).items():
+            for phase, (begins_s, poll_s) in _phases(harness.args.only_awake).items():
                 time.sleep(max(0.0, started + begins_s - time.monotonic()))
-                began, cpu_s, traffic = time.monotonic(), process_cpu_s(follower.pid), rig.traffic("follower")
-                task = (str(rig.checkout(0)), rig.record.run, written.count, rig.args.seconds)
-                written.merge(Checksum(*rig.call(_commit_steadily, task)))
+                began, cpu_s, traffic = time.monotonic(), process_cpu_s(follower.pid), harness.store.stats("follower")
+                task = (str(harness.checkout(0)), harness.run, written.count, harness.args.seconds)
+                written.merge(Checksum(*harness.call(_commit_steadily, task)))
                 elapsed_s, memory = time.monotonic() - began, f"/proc/{follower.pid}/smaps_rollup"
-                rig.record.notes[phase] = {
+                harness.record.notes[phase] = {
                     "private_mb": kilobytes(memory, "Private_Clean", "Private_Dirty") * 1.024e-3,
                     "resident_mb": kilobytes(memory, "Rss") * 1.024e-3,
                     "cpu_percent": 100 * (process_cpu_s(follower.pid) - cpu_s) / elapsed_s,
-                    "requests_per_s": (rig.traffic("follower") - traffic).total / elapsed_s,
+                    "requests_per_s": (harness.store.stats("follower") - traffic).requests() / elapsed_s,
                 }
                 time.sleep(poll_s + SETTLE_S)
         finally:
             follower.kill()  # so that it cannot catch up on its way out
-    churn.check_contents(rig, rig.checkout(1), seed, written)
+    churn.check_contents(harness, harness.checkout(1), seed, written)
 
 
 async def _commit_steadily(_: Link, task: tuple[str, str, int, int]) -> Checksum:

@@ -2,14 +2,14 @@
 
 import argparse
 import asyncio
-from collections import Counter
 
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.fleet.harness import count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,15 +30,13 @@ async def act(actor: Actor) -> None:
     await Hand(actor).play(direct)
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act)
 
 
 def report(results: Results) -> JobReport:
-    report = JobReport(results, f"{results.options['jobs']} single jobs", ["start_p50_s", "start_p99_s", "most_claims"])
+    report = JobReport(results, f"{results.options['jobs']} single jobs", ["start_p50_s", "start_p99_s", "puts_a_job"])
     waits = [starts[0].at - note.at for note in report.notes["submit"] if (starts := report.starts.get(note.job))]
     report.add_spread("submit to start", "start", waits)
-    most = max(Counter(note.job for note in report.notes["claim"]).values(), default=0)
-    report.add("most claims", f"{most} attempted for one job", most_claims=most)
     report.require_single_starts()
     return report.finish()

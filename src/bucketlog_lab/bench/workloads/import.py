@@ -10,27 +10,28 @@ import msgspec
 
 from bucketlog_lab.bench.churn import add_checks, check_contents, note_problem, require_one_host
 from bucketlog_lab.bench.dataset import Checksum, Seed, append_records
-from bucketlog_lab.bench.footprint import BUCKETLOG, Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.footprint import Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.harness import RECORDS_A_TASK, BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import CORES, RECORDS_A_TASK, SET_UP_TIMEOUT_S, Rig
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--pipe", action="store_true", help="feed it lines as they are made, which needs less disk")
 
 
-def measure(rig: Rig) -> None:
-    require_one_host(rig)
-    url, notes, records = f"{rig.url}-import-{rig.record.run}", rig.record.notes, rig.args.records
-    environ, seed = rig.environ("importer") | {"BUCKETLOG_CACHE": "off"}, Seed(0, Checksum(), Checksum())
-    with tempfile.TemporaryDirectory(dir=rig.folder) as scratch:
+def measure(harness: BenchHarness) -> None:
+    require_one_host(harness)
+    url, notes, records = f"{harness.url}-import-{harness.run}", harness.record.notes, harness.args.records
+    environ, seed = harness.environ("importer") | {"BUCKETLOG_CACHE": "off"}, Seed(0, Checksum(), Checksum())
+    with tempfile.TemporaryDirectory(dir=harness.folder) as scratch:
         lines, importer, joiner = (Path(scratch, name) for name in ("lines.jsonl", "importer", "joiner"))
 
         def make_lines(numbers: range) -> None:
             tasks = [(str(lines), n, min(numbers.stop, n + RECORDS_A_TASK)) for n in numbers[::RECORDS_A_TASK]]
             launches = [(task, environ) for task in tasks]
-            for everything, _ in rig.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
+            for everything, _ in harness.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
                 seed.everything.merge(Checksum(*everything))
             notes["input_bytes"] = notes.get("input_bytes", 0) + lines.stat().st_size
 
@@ -41,33 +42,33 @@ def measure(rig: Rig) -> None:
                     lines.unlink()
                     shutil.copyfileobj(made, pipe, 1 << 20)
 
-        if not rig.args.pipe:
-            rig.say(f"making {records:,} lines")
+        if not harness.args.pipe:
+            harness.say(f"making {records:,} lines")
             make_lines(range(records))
         importer.mkdir()
         joiner.mkdir()
-        run_measured([BUCKETLOG, "-C", importer, "init", url], environ)
-        rig.set_profile(timed=True)
-        rig.say("importing")
-        command = [BUCKETLOG, "-C", importer, "import", "-" if rig.args.pipe else lines, "--json"]
-        notes["import"] = run_measured(command, environ, feed=feed if rig.args.pipe else None)
-        seed.commit, rig.record.seed = msgspec.json.decode(notes["import"].output)["commit"], seed
+        run_measured([harness.command, "-C", importer, "init", url], environ)
+        harness.set_profile(timed=True)
+        harness.say("importing")
+        command = [harness.command, "-C", importer, "import", "-" if harness.args.pipe else lines, "--json"]
+        notes["import"] = run_measured(command, environ, feed=feed if harness.args.pipe else None)
+        seed.commit, harness.record.seed = msgspec.json.decode(notes["import"].output)["commit"], seed
         notes["importer_bytes"] = disk_bytes(importer)
         if seed.records != records:
-            note_problem(rig, f"{seed.records:,} lines were made")
+            note_problem(harness, f"{seed.records:,} lines were made")
         lines.unlink(missing_ok=True)
         shutil.rmtree(importer)
-        notes["join"] = run_measured([BUCKETLOG, "-C", joiner, "join", url], environ)
+        notes["join"] = run_measured([harness.command, "-C", joiner, "join", url], environ)
         notes["joiner_bytes"] = disk_bytes(joiner)
-        keys = rig.store.list(f"{url}/")
+        keys = harness.store.list(f"{url}/")
         notes["parts"] = sum("/parts/" in key for key in keys)
-        notes["head_bytes"] = len(rig.store.read(f"{url}/head") or b"")
+        notes["head_bytes"] = len(harness.store.read(f"{url}/head") or b"")
         notes["manifest_bytes"] = max(
-            (len(rig.store.read(key) or b"") for key in keys if "/snapshots/" in key), default=0
+            (len(harness.store.read(key) or b"") for key in keys if "/snapshots/" in key), default=0
         )
-        check_contents(rig, joiner, seed)
+        check_contents(harness, joiner, seed)
         for key in keys:
-            rig.store.delete(key)
+            harness.store.delete(key)
 
 
 def report(results: Results) -> Report:

@@ -5,14 +5,15 @@ With --faults, requests fail, and runners die or pause inside a job. The paused 
 
 import argparse
 
-from bucketlog.jobs.model import RunningJob
+from bucketlog import RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig, count
 from bucketlog_lab.bench.trial import Members
+from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
 
 STRUCK_ONE_IN = 20  # runners, for each of the two faults
@@ -47,31 +48,34 @@ async def act(actor: Actor) -> None:
     await hand.play(direct, body)
 
 
-def fail_and_resume(rig: Rig, members: Members) -> None:
-    rig.hosts.sleep_until(rig.record.start + rig.args.lead_in_s)
-    if rig.hosts.leads:
-        rig.store.set_faults(FAULTS, seed=rig.record.options["seed"])
+def fail_and_resume(harness: BenchHarness, members: Members) -> None:
+    harness.hosts.sleep_until(harness.record.start + harness.args.lead_in_s)
+    if harness.hosts.leads:
+        harness.store.set_faults(FAULTS, seed=harness.options["seed"])
     waiting = {index: member for index, member in members.items() if index % STRUCK_ONE_IN == 2}
-    waiting = {index: member for index, member in waiting.items() if index < job_fleet.runners_in(rig.record.options)}
+    waiting = {index: member for index, member in waiting.items() if index < job_fleet.runners_in(harness.options)}
     paused_at: dict[int, float] = {}
-    while waiting and rig.hosts.now() < rig.record.start + rig.args.give_up_s:
-        rig.hosts.sleep_until(rig.hosts.now() + 0.5)
+    while waiting and harness.hosts.now() < harness.record.start + harness.args.give_up_s:
+        harness.hosts.sleep_until(harness.hosts.now() + 0.5)
         for index, member in list(waiting.items()):
             if not member.paused:
-                if job_fleet.has_left(rig, index):
+                if job_fleet.has_left(harness, index):
                     del waiting[index]
-            elif rig.hosts.now() > paused_at.setdefault(index, rig.hosts.now()) + rig.args.ttl + PAUSE_PAST_TTL_S:
+            elif (
+                harness.hosts.now()
+                > paused_at.setdefault(index, harness.hosts.now()) + harness.args.ttl + PAUSE_PAST_TTL_S
+            ):
                 waiting.pop(index).resume()
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act, fail_and_resume if rig.args.faults else None)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act, fail_and_resume if harness.args.faults else None)
 
 
 def report(results: Results) -> JobReport:
     options = results.options
     what = f"{options['jobs']:,} trivial jobs" + (" with 30% of requests failing" if options["faults"] else "")
-    report = JobReport(results, what, ["all_done_s", "starts", "jobs_done", "claims"])
+    report = JobReport(results, what, ["all_done_s", "starts", "jobs_done", "puts_a_job"])
     seconds = report.all_ended_s - options["lead_in_s"]
     report.add("all done", f"{seconds:.1f} s from the call to submit until the submitter saw it", all_done_s=seconds)
     if options["faults"]:

@@ -10,11 +10,12 @@ import msgspec
 
 from bucketlog_lab.bench.churn import add_checks, check_contents, note_problem, require_one_host
 from bucketlog_lab.bench.dataset import Seed, seeded_record
-from bucketlog_lab.bench.footprint import BUCKETLOG, Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.footprint import Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import litestream
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.fleet.harness import count
 
 KINDS = {"uncached": "no part cache", "first": "an empty cache", "second": "a second checkout"}
 
@@ -31,41 +32,41 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--alone", action="store_true", help="skip Litestream even if it is on PATH")
 
 
-def measure(rig: Rig) -> None:
-    require_one_host(rig)
-    seed, notes = rig.seed(), rig.record.notes
-    if has_peer := litestream.is_installed() and not rig.args.alone:
-        rig.join([0])
-        litestream.replicate(rig, rig.checkout(0), seed)
-    rig.set_profile(timed=True)
-    rig.say("joining")
-    for repeat in range(1, rig.args.repeats + 1):
-        with tempfile.TemporaryDirectory(dir=rig.folder) as machine:
+def measure(harness: BenchHarness) -> None:
+    require_one_host(harness)
+    seed, notes = harness.seed(), harness.record.notes
+    if has_peer := litestream.is_installed() and not harness.args.alone:
+        harness.join([0])
+        litestream.replicate(harness, harness.checkout(0), seed)
+    harness.set_profile(timed=True)
+    harness.say("joining")
+    for repeat in range(1, harness.args.repeats + 1):
+        with tempfile.TemporaryDirectory(dir=harness.folder) as machine:
             for kind in KINDS:
-                notes.setdefault(kind, []).append(_join(rig, seed, Path(machine), kind))
-            if repeat == rig.args.repeats:
-                check_contents(rig, Path(machine, "uncached"), seed)
+                notes.setdefault(kind, []).append(_join(harness, seed, Path(machine), kind))
+            if repeat == harness.args.repeats:
+                check_contents(harness, Path(machine, "uncached"), seed)
                 shutil.rmtree(Path(machine, "first"))
-                check_contents(rig, Path(machine, "second"), seed)
+                check_contents(harness, Path(machine, "second"), seed)
     if has_peer:
-        notes["litestream"], is_right = litestream.restore(rig, seed)
+        notes["litestream"], is_right = litestream.restore(harness, seed)
         if not is_right:
-            note_problem(rig, "Litestream's copy does not hold the seeded records")
+            note_problem(harness, "Litestream's copy does not hold the seeded records")
 
 
-def _join(rig: Rig, seed: Seed, machine: Path, kind: str) -> Join:
+def _join(harness: BenchHarness, seed: Seed, machine: Path, kind: str) -> Join:
     checkout, cache = machine / kind, "off" if kind == "uncached" else str(machine / "cache")
     checkout.mkdir()
-    environ = rig.environ("joiner") | {"BUCKETLOG_CACHE": cache}
-    key, value = seeded_record(rig.record.options["seed"] % seed.records)
-    traffic_before, disk_before = rig.traffic("joiner"), disk_bytes(machine)
-    used = run_measured([BUCKETLOG, "-C", checkout, "join", rig.url], environ)
-    read = run_measured([BUCKETLOG, "-C", checkout, "get", key, "--json"], environ)
+    environ = harness.environ("joiner") | {"BUCKETLOG_CACHE": cache}
+    key, value = seeded_record(harness.options["seed"] % seed.records)
+    traffic_before, disk_before = harness.store.stats("joiner"), disk_bytes(machine)
+    used = run_measured([harness.command, "-C", checkout, "join", harness.url], environ)
+    read = run_measured([harness.command, "-C", checkout, "get", key, "--json"], environ)
     if msgspec.json.decode(read.output)["value"] != value:
-        note_problem(rig, f"the first read gave {read.output!r}")
+        note_problem(harness, f"the first read gave {read.output!r}")
     used.seconds, used.cpu_s = used.seconds + read.seconds, used.cpu_s + read.cpu_s
-    traffic = rig.traffic("joiner") - traffic_before
-    return Join(used, traffic.total, traffic.bytes_out, disk_bytes(machine) - disk_before)
+    traffic = harness.store.stats("joiner") - traffic_before
+    return Join(used, traffic.requests(), traffic.bytes_out(), disk_bytes(machine) - disk_before)
 
 
 def report(results: Results) -> Report:

@@ -5,16 +5,14 @@ import asyncio
 import math
 from datetime import UTC, datetime
 
-from bucketlog.api.base import checkout_of
-from bucketlog.jobs.cron import slot_id
-from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.model import RunningJob
+from bucketlog import JobDefinition, RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.fleet.harness import count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,12 +27,11 @@ def names(hand: Hand) -> list[str]:
 
 
 async def direct(hand: Hand) -> list[str]:
-    # This clock is a lower bound that has had the lead-in to settle, within about a poll's latency.
-    bucket_time = checkout_of(hand.actor.db).remote.time()
+    bucket_time = hand.actor.now() + hand.actor.clock.epoch_s
     slot = math.ceil(bucket_time + hand.actor.options["notice_s"])
     hand.actor.trace.notes["midnight_s"] = hand.elapsed_s + slot - bucket_time
     await hand.post_notice(f"{hand.name}-midnight", slot)
-    return [slot_id(name, slot) for name in names(hand)]
+    return [f"{name}@{datetime.fromtimestamp(slot, UTC):%Y-%m-%dT%H:%M:%SZ}" for name in names(hand)]
 
 
 async def act(actor: Actor) -> None:
@@ -50,13 +47,13 @@ async def act(actor: Actor) -> None:
     await hand.play(direct, definitions=definitions)
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act)
 
 
 def report(results: Results) -> JobReport:
     report = JobReport(
-        results, f"{results.options['jobs']:,} jobs due at once", ["start_p50_s", "start_p99_s", "claims"]
+        results, f"{results.options['jobs']:,} jobs due at once", ["start_p50_s", "start_p99_s", "puts_a_job"]
     )
     midnight = report.director.get("midnight_s", 0.0)
     # The first starts each had a free runner from midnight, and the later ones from the ends, in order.

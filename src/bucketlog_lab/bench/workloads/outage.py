@@ -4,13 +4,13 @@ import argparse
 import asyncio
 from itertools import pairwise
 
-from bucketlog.jobs.model import RunningJob
+from bucketlog import RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig
 from bucketlog_lab.bench.trial import Members
 from bucketlog_lab.store import Fault
 
@@ -30,14 +30,14 @@ async def act(actor: Actor) -> None:
     await hand.play(job_fleet.one_job_each, body)
 
 
-def cut_off(rig: Rig, _: Members) -> None:
-    job_fleet.fault_while_busy(rig, Fault("outage"), rig.args.ttl + rig.args.past_ttl_s)
-    for second in range(1, int(rig.args.ttl) + 11):
-        rig.mark(f"after {second}", rig.hosts.now() + 1)
+def cut_off(harness: BenchHarness, _: Members) -> None:
+    job_fleet.fault_while_busy(harness, [Fault("outage")], harness.args.ttl + harness.args.past_ttl_s)
+    for second in range(1, int(harness.args.ttl) + 11):
+        harness.mark(f"after {second}", harness.hosts.now() + 1)
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act, cut_off)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act, cut_off)
 
 
 def report(results: Results) -> JobReport:
@@ -51,8 +51,8 @@ def report(results: Results) -> JobReport:
         report.problems.append(f"{late} of {len(holders):,} holders had not stopped within the TTL")
     report.add_spread("return to restart", "resumed", [note.at - up for note in report.notes["start"] if note.at > up])
     marks = [mark for name, mark in lead.marks.items() if name == "healed" or name.startswith("after ")]
-    peak = max((b.traffic - a.traffic).total / (b.time - a.time) for a, b in pairwise(marks))
-    throttled = (marks[-1].traffic - marks[0].traffic).throttled
+    peak = max(b.since(a).requests() / (b.time - a.time) for a, b in pairwise(marks))
+    throttled = marks[-1].since(marks[0]).requests(status=503)
     text = f"{peak:,.0f} requests in the busiest second; {throttled:,} got 503"
     report.add("on return", text, peak_requests_per_s=round(peak), throttled_on_return=throttled)
     return report.finish()

@@ -12,11 +12,12 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from bucketlog import aio
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers.systems import Slate, slate_location
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.rig import Rig, count
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.fleet.harness import count
 
 COMMITS_PER_S = 3.0
 LOOK_EVERY_S = 0.005
@@ -29,10 +30,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--intervals", type=float, nargs="*", default=[1.0, 0.1], help="seconds (%(default)s)")
 
 
-def measure(rig: Rig) -> None:
+def measure(harness: BenchHarness) -> None:
     systems = ["bucketlog", *(["slatedb"] if importlib.util.find_spec("slatedb") else [])]
-    intervals = [None, *rig.args.intervals]
-    rig.record.notes["rows"] = [_run(rig, system, interval) for interval in intervals for system in systems]
+    intervals = [None, *harness.args.intervals]
+    harness.record.notes["rows"] = [_run(harness, system, interval) for interval in intervals for system in systems]
 
 
 def report(results: Results) -> Report:
@@ -48,25 +49,31 @@ def report(results: Results) -> Report:
     return report
 
 
-def _run(rig: Rig, system: str, interval: float | None) -> tuple[str, float | None, list[float], int, float]:
+def _run(
+    harness: BenchHarness, system: str, interval: float | None
+) -> tuple[str, float | None, list[float], int, float]:
     name = f"{system}-{interval}"
-    rig.say(f"running {name}")
-    url, folder = f"{rig.url}-lab/lag/{rig.record.run}/{name}", rig.folder / "lag" / rig.record.run / name
-    task = {"system": system, "url": url, "interval": interval, "commits": rig.args.commits}
-    rig.set_profile(timed=True)
-    writer = rig.fleet.spawn(
-        _write, task | {"path": f"{folder}/writer", "seed": rig.record.options["seed"]}, rig.environ(name)
+    harness.say(f"running {name}")
+    url, folder = f"{harness.url}-lab/lag/{harness.run}/{name}", harness.folder / "lag" / harness.run / name
+    task = {"system": system, "url": url, "interval": interval, "commits": harness.args.commits}
+    harness.set_profile(timed=True)
+    writer = harness.fleet.spawn(
+        _write, task | {"path": f"{folder}/writer", "seed": harness.options["seed"]}, harness.environ(name)
     )
-    rig.fleet.hear([writer], FINISH_S)
+    harness.fleet.hear([writer], FINISH_S)
     readers = []
-    for number in range(rig.args.readers):  # one by one, since SlateDB's readers race to open
-        readers.append(rig.fleet.spawn(_read, task | {"path": f"{folder}/{number}"}, rig.environ(f"{name}-reader")))
-        rig.fleet.hear(readers[-1:], FINISH_S)
-    before, began = rig.traffic(f"{name}-reader"), time.monotonic()
-    rig.fleet.tell([writer, *readers], None)
-    answers = rig.fleet.hear([writer, *readers], rig.args.commits / COMMITS_PER_S + FINISH_S)
-    requests_per_s = (rig.traffic(f"{name}-reader") - before).total / (time.monotonic() - began) / len(readers)
-    rig.fleet.forget([writer, *readers])
+    for number in range(harness.args.readers):  # one by one, since SlateDB's readers race to open
+        readers.append(
+            harness.fleet.spawn(_read, task | {"path": f"{folder}/{number}"}, harness.environ(f"{name}-reader"))
+        )
+        harness.fleet.hear(readers[-1:], FINISH_S)
+    before, began = harness.store.stats(f"{name}-reader"), time.monotonic()
+    harness.fleet.tell([writer, *readers], None)
+    answers = harness.fleet.hear([writer, *readers], harness.args.commits / COMMITS_PER_S + FINISH_S)
+    requests_per_s = (
+        (harness.store.stats(f"{name}-reader") - before).requests() / (time.monotonic() - began) / len(readers)
+    )
+    harness.fleet.forget([writer, *readers])
     sightings = [pair for reader in readers for pair in zip(answers[writer], answers[reader], strict=True)]
     lags = [shown_at - called_at for called_at, (shown_at, _) in sightings]
     return system, interval, lags, sum(not is_right for _, (_, is_right) in sightings), requests_per_s

@@ -16,11 +16,12 @@ from bucketlog import aio
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.churn import Churn
 from bucketlog_lab.bench.dataset import BUSY_AREA, Checksum, Seed, seeded_record
-from bucketlog_lab.bench.footprint import BUCKETLOG, Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.footprint import Footprint, disk_bytes, run_measured
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.rig import CORES, SET_UP_TIMEOUT_S, Rig, count
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, count
 from bucketlog_lab.store import READ_ONLY_CLIENT
 
 SETTLE_S = 3.0
@@ -50,25 +51,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--gets", type=count, default=200_000, help="through each API (%(default)s)")
 
 
-def measure(rig: Rig) -> None:
-    churn.require_one_host(rig)
-    seed, notes, reader = rig.seed(), rig.record.notes, rig.checkout(1)
-    changes = Churn(rig.record.run, rig.args.changes)
-    rig.join(range(2))
-    written = churn.write_changes(rig, rig.checkout(0), changes)
-    rig.set_profile(timed=True)
-    rig.say("reading")
+def measure(harness: BenchHarness) -> None:
+    churn.require_one_host(harness)
+    seed, notes, reader = harness.seed(), harness.record.notes, harness.checkout(1)
+    changes = Churn(harness.run, harness.args.changes)
+    harness.join(range(2))
+    written = churn.write_changes(harness, harness.checkout(0), changes)
+    harness.set_profile(timed=True)
+    harness.say("reading")
     # It may not write, or its own upkeep would publish a snapshot of the changes.
-    environ = rig.environ(READ_ONLY_CLIENT)
-    plan = Plan(str(reader), seed, changes, rig.args.gets, rig.record.options["seed"])
-    notes |= rig.fleet.map(_read, [(plan, environ)], 1, SET_UP_TIMEOUT_S)[0]
+    environ = harness.environ(READ_ONLY_CLIENT)
+    plan = Plan(str(reader), seed, changes, harness.args.gets, harness.options["seed"])
+    notes |= harness.fleet.map(_read, [(plan, environ)], 1, SET_UP_TIMEOUT_S)[0]
     notes["disk_bytes"] = disk_bytes(reader)
     if notes["wrong"]:
-        churn.note_problem(rig, f"{notes['wrong']:,} reads gave a wrong answer")
-    rig.say("exporting")
-    with tempfile.NamedTemporaryFile(dir=rig.folder) as file:
-        notes["export"] = run_measured([BUCKETLOG, "-C", reader, "export"], environ, output=file.file)
-        _check_export(rig, Path(file.name), seed, written)
+        churn.note_problem(harness, f"{notes['wrong']:,} reads gave a wrong answer")
+    harness.say("exporting")
+    with tempfile.NamedTemporaryFile(dir=harness.folder) as file:
+        notes["export"] = run_measured([harness.command, "-C", reader, "export"], environ, output=file.file)
+        _check_export(harness, Path(file.name), seed, written)
 
 
 async def _read(_: Link, argument: Any) -> dict[str, Any]:
@@ -114,17 +115,17 @@ def _spread(seconds: list[float]) -> list[float]:
     return [1e6 * quantile(seconds, fraction) for fraction in (0.5, 0.99, 0.999)]
 
 
-def _check_export(rig: Rig, path: Path, seed: Seed, written: Checksum) -> None:
+def _check_export(harness: BenchHarness, path: Path, seed: Seed, written: Checksum) -> None:
     found, size, lines = Checksum(), path.stat().st_size, 0
-    tasks = [(str(path), size * n // CORES, size * (n + 1) // CORES, rig.record.run) for n in range(CORES)]
-    launches = [(task, rig.environ("harness")) for task in tasks]
-    for checksum, line_count in rig.fleet.map(_sum_lines, launches, CORES, SET_UP_TIMEOUT_S):
+    tasks = [(str(path), size * n // CORES, size * (n + 1) // CORES, harness.run) for n in range(CORES)]
+    launches = [(task, harness.environ("harness")) for task in tasks]
+    for checksum, line_count in harness.fleet.map(_sum_lines, launches, CORES, SET_UP_TIMEOUT_S):
         found.merge(Checksum(*checksum))
         lines += line_count
     written.merge(seed.everything)
-    rig.record.notes |= {"exported": lines, "records_checked": found.count + 2 * rig.args.gets}
+    harness.record.notes |= {"exported": lines, "records_checked": found.count + 2 * harness.args.gets}
     if found != written:
-        churn.note_problem(rig, f"the export holds other records ({found.count:,}) than were written")
+        churn.note_problem(harness, f"the export holds other records ({found.count:,}) than were written")
 
 
 async def _sum_lines(_: Link, task: tuple[str, int, int, str]) -> tuple[Checksum, int]:

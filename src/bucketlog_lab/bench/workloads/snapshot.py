@@ -15,11 +15,12 @@ from bucketlog import aio
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.churn import Churn
 from bucketlog_lab.bench.dataset import Checksum, run_key, written_value
-from bucketlog_lab.bench.footprint import BUCKETLOG, Footprint, run_measured
+from bucketlog_lab.bench.footprint import Footprint, run_measured
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.rig import SET_UP_TIMEOUT_S, Rig, client_of, count
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S, client_of, count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,38 +31,42 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seconds", type=count, default=30, help="of writing before the snapshot (%(default)s)")
 
 
-def measure(rig: Rig) -> None:
-    churn.require_one_host(rig)
-    args, seed, notes, writers = rig.args, rig.seed(), rig.record.notes, range(1, rig.args.writers + 1)
-    rig.join(range(args.writers + 1))
-    written = churn.write_changes(rig, rig.checkout(0), Churn(rig.record.run, args.changes, args.one_area))
+def measure(harness: BenchHarness) -> None:
+    churn.require_one_host(harness)
+    args, seed, notes, writers = harness.args, harness.seed(), harness.record.notes, range(1, harness.args.writers + 1)
+    harness.join(range(args.writers + 1))
+    written = churn.write_changes(harness, harness.checkout(0), Churn(harness.run, args.changes, args.one_area))
     members = [
-        rig.fleet.spawn(
+        harness.fleet.spawn(
             _write,
-            (str(rig.checkout(n)), rig.record.run, args.changes + n, args.writers, args.gap_s),
-            rig.environ(client_of(n)),
+            (str(harness.checkout(n)), harness.run, args.changes + n, args.writers, args.gap_s),
+            harness.environ(client_of(n)),
         )
         for n in writers
     ]
-    rig.fleet.hear(members, SET_UP_TIMEOUT_S)
-    rig.set_profile(timed=True)
-    rig.say("writing, then taking the snapshot")
-    rig.fleet.tell(members)
-    rig.fleet.hear(members, SET_UP_TIMEOUT_S)
+    harness.fleet.hear(members, SET_UP_TIMEOUT_S)
+    harness.set_profile(timed=True)
+    harness.say("writing, then taking the snapshot")
+    harness.fleet.tell(members)
+    harness.fleet.hear(members, SET_UP_TIMEOUT_S)
     time.sleep(args.seconds)
     began = time.monotonic()
-    notes["snapshot"] = run_measured([BUCKETLOG, "-C", rig.checkout(0), "snapshot", "--json"], rig.environ("harness"))
+    notes["snapshot"] = run_measured(
+        [harness.command, "-C", harness.checkout(0), "snapshot", "--json"], harness.environ("harness")
+    )
     ended = time.monotonic()
-    rig.fleet.tell(members)
+    harness.fleet.tell(members)
     notes["before"], notes["during"] = [], []
-    for checksum, spans in rig.fleet.hear(members, SET_UP_TIMEOUT_S).values():
+    for checksum, spans in harness.fleet.hear(members, SET_UP_TIMEOUT_S).values():
         written.merge(Checksum(*checksum))
         for called, returned in (span for span in spans if span[0] < ended):
             notes["before" if returned < began else "during"].append(returned - called)
-    rig.set_profile(timed=False)
-    with tempfile.TemporaryDirectory(dir=rig.folder) as fresh:
-        run_measured([BUCKETLOG, "-C", fresh, "join", rig.url], rig.environ("harness") | {"BUCKETLOG_CACHE": "off"})
-        churn.check_contents(rig, Path(fresh), seed, written)
+    harness.set_profile(timed=False)
+    with tempfile.TemporaryDirectory(dir=harness.folder) as fresh:
+        run_measured(
+            [harness.command, "-C", fresh, "join", harness.url], harness.environ("harness") | {"BUCKETLOG_CACHE": "off"}
+        )
+        churn.check_contents(harness, Path(fresh), seed, written)
 
 
 async def _write(link: Link, task: tuple[str, str, int, int, float]) -> tuple[Checksum, list[tuple[float, float]]]:

@@ -3,13 +3,14 @@
 import argparse
 import asyncio
 
-from bucketlog.jobs.model import RunningJob
+from bucketlog import RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_fleet import Hand
 from bucketlog_lab.bench.job_report import JobReport
 from bucketlog_lab.bench.records import Results
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.fleet.harness import count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,8 +34,8 @@ async def act(actor: Actor) -> None:
     await hand.play(direct, body)
 
 
-def measure(rig: Rig) -> None:
-    job_fleet.run(rig, act)
+def measure(harness: BenchHarness) -> None:
+    job_fleet.run(harness, act)
 
 
 def report(results: Results) -> JobReport:

@@ -5,10 +5,11 @@ import asyncio
 
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig, count
+from bucketlog_lab.fleet.harness import count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -21,15 +22,15 @@ async def act(actor: Actor) -> None:
     await asyncio.gather(*(closed_loop.commit_blindly(actor) for _ in range(actor.options["tasks"])))
 
 
-def measure(rig: Rig) -> None:
-    closed_loop.run(rig, 1, act)
-    race.run(rig, rig.args.tasks)
+def measure(harness: BenchHarness) -> None:
+    closed_loop.run(harness, 1, act)
+    race.run(harness, harness.args.tasks)
 
 
 def report(results: Results) -> Report:
     tasks, seconds = results.options["tasks"], results.options["seconds"]
     report = Report(results, f"{tasks} tasks in one process for {seconds} s", ["saved_p99_s", "commits_per_s"])
-    closed_loop.add_rate(report, 1)
+    closed_loop.add_rate(report, [0])
     race.add_rows(report, tasks)
     report.add_costs_and_checks()
     return report

@@ -5,9 +5,9 @@ from typing import Any
 
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results, Write
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,14 +33,14 @@ async def act(actor: Actor) -> None:
     await closed_loop.repeat(actor, lambda: increment(actor))
 
 
-def measure(rig: Rig) -> None:
-    closed_loop.run(rig, rig.args.writers, act)
+def measure(harness: BenchHarness) -> None:
+    closed_loop.run(harness, harness.args.writers, act)
 
 
 def report(results: Results) -> Report:
     writers, seconds = results.options["writers"], results.options["seconds"]
     report = Report(results, f"{writers} writers rewrite one key for {seconds} s", ["saved_max_s", "commits_per_s"])
-    closed_loop.add_rate(report, writers)
+    closed_loop.add_rate(report, range(writers))
     runs = sum(trace.notes.get("runs", 0) for trace in results.traces) / max(1, len(results.saved))
     report.add("reruns", f"the function ran {runs:.1f} times for each commit", runs_a_commit=runs)
     counts = sorted(value["count"] for write in results.saved for value in write.put.values())

@@ -3,10 +3,10 @@
 import argparse
 
 from bucketlog_lab.bench import closed_loop
+from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.rig import Rig
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -14,15 +14,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     race.add_arguments(parser, "plain", "delta", "slatedb")
 
 
-def measure(rig: Rig) -> None:
-    closed_loop.run(rig, rig.args.writers, closed_loop.commit_blindly)
-    race.run(rig, rig.args.writers)
+def measure(harness: BenchHarness) -> None:
+    closed_loop.run(harness, harness.args.writers, closed_loop.commit_blindly)
+    race.run(harness, harness.args.writers)
 
 
 def report(results: Results) -> Report:
     writers = results.options["writers"]
     report = Report(results, f"{writers} writers for {results.options['seconds']} s", ["saved_p99_s", "commits_per_s"])
-    closed_loop.add_rate(report, writers)
+    closed_loop.add_rate(report, range(writers))
     race.add_rows(report, writers)
     report.add_costs_and_checks()
     return report

@@ -38,9 +38,9 @@ _PATIENCE_S = 200.0
 def play(host: Host) -> None:
     options, rng = host.options, Random(host.options["seed"])
     host.tuning = {"part_records": max(1, options["records"] // _PARTS), "collect_grace_s": 0.0}
-    host.environ["BUCKETLOG_CACHE"] = "off"
+    host.variables["BUCKETLOG_CACHE"] = "off"
     host.create_store()
-    host.call(_seed, (str(host.notices / "founder"), options["records"], host.tuning))
+    host.call(_seed, (str(host.scratch / "founder"), options["records"], host.tuning))
     first = 2 + options["checkouts"] // _HOLDER_ONE_IN
     scripts: dict[int, Activity] = {index: hold_throughout if index else lead for index in range(first)}
     scripts |= dict.fromkeys(range(first, options["checkouts"]), catch_up)
@@ -50,12 +50,12 @@ def play(host: Host) -> None:
     host.store.set_profile("s3")
     failures = [Fault(kind, probability=0.0717) for kind in ("slow_down", "internal", "outage")]  # 20% together
     host.store.set_faults([*failures, Fault("cut_body", method="GET", probability=0.1)])
-    (host.notices / "go").touch()
+    (host.scratch / "go").touch()
     began_s = host.elapsed_s()
     slow = [slot for slot in herd if _is_slow(slot.index)]
     _kill_some(host, rng.sample(herd, round(len(herd) * _KILLED_SHARE)), over_s=2)
     host.wait_for_notices([f"partway.{slot.index}" for slot in slow], _PATIENCE_S)
-    (host.notices / "rewind").touch()
+    (host.scratch / "rewind").touch()
     _kill_some(host, rng.sample(slow, round(len(slow) * _KILLED_SHARE)), over_s=1)
     host.wait_for_notices([f"current.{slot.index}" for slot in herd], _PATIENCE_S)
     host.say(f"the herd was current, past the rewind, after {host.elapsed_s() - began_s:.1f} s")

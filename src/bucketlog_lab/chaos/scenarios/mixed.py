@@ -6,8 +6,8 @@ from contextlib import suppress
 from bucketlog import errors
 from bucketlog_lab.chaos import holding
 from bucketlog_lab.chaos.client import Activity, Client
+from bucketlog_lab.chaos.faults import COMBINER, FaultPhase
 from bucketlog_lab.chaos.host import Host
-from bucketlog_lab.chaos.mischief import COMBINER, Mischief
 from bucketlog_lab.simulation import records
 
 SIZES = {"checkouts": (8, 200), "seconds": (14, 120), "jobs_per_s": (2, 10), "ttl": (3, 5)}
@@ -48,7 +48,7 @@ def play(host: Host) -> None:
     host.begin({index: act if index else keep_house for index in indexes}, joined=range(checkouts))
     host.store.set_profile("s3")
     victims = [slot for slot in host.slots.values() if slot.index]
-    Mischief(host, host.local_store, victims).run(options["seconds"], gap_s=0.4)
+    FaultPhase(host, host.local_store, victims).run(options["seconds"], gap_s=0.4)
 
 
 async def act(client: Client) -> None:

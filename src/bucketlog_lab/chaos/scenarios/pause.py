@@ -10,13 +10,13 @@ from typing import Any
 
 from bucketlog import errors
 from bucketlog.protocol import names
-from bucketlog_lab.bench.rig import client_of
 from bucketlog_lab.chaos import holding
 from bucketlog_lab.chaos.client import Activity, Client
 from bucketlog_lab.chaos.host import Host, Slot
 from bucketlog_lab.chaos.scenarios import load
 from bucketlog_lab.chaos.tap import Tap
 from bucketlog_lab.fleet import FleetError
+from bucketlog_lab.fleet.harness import client_of
 from bucketlog_lab.simulation import records
 from bucketlog_lab.store import Fault
 
@@ -45,13 +45,13 @@ def play(host: Host) -> None:
         if slot.process:
             slot.process.pause()
     stopped_s = host.elapsed_s()
-    (host.notices / "compete").touch()
+    (host.scratch / "compete").touch()
     _wait_for(host, victims, "replaced")
     host.say(f"every lease had been taken over {host.elapsed_s() - stopped_s:.1f} s after the last stop")
     host.store.clear_faults()
     with _crowd(host):  # so that a combiner judges the posts that have just landed
         time.sleep(2)
-        (host.notices / "wake").touch()
+        (host.scratch / "wake").touch()
         for slot in victims:
             if slot.process:
                 slot.process.resume()
@@ -66,7 +66,7 @@ def _place(member: int) -> str:
 
 @contextmanager
 def _crowd(host: Host) -> Iterator[None]:
-    (notice := host.notices / "crowd").touch()
+    (notice := host.scratch / "crowd").touch()
     yield
     notice.unlink()
 
@@ -78,7 +78,7 @@ def _stop_while_writing(host: Host, victims: list[Slot], target: str) -> None:
     held = host.store.held()
     for slot in in_flight:
         host.store.add_fault(Fault("hold", method="PUT", prefix=f"{host.url}/{target}", client=client_of(slot.index)))
-    (host.notices / f"write {target.strip('/')}").touch()
+    (host.scratch / f"write {target.strip('/')}").touch()
     _wait_for(host, victims, "tripped")
     host.store.wait_until_held(held + len(in_flight), _PATIENCE_S)
     for slot in in_flight:

@@ -1,5 +1,6 @@
 """Run each workload from several processes, and print what the store served and the CPU it used."""
 
+import asyncio
 import multiprocessing
 import os
 import random
@@ -8,8 +9,6 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
-
-import uvloop
 
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
@@ -50,7 +49,7 @@ def run_client(
             await bucket.close()
         return client.samples
 
-    return uvloop.run(run())
+    return asyncio.run(run())
 
 
 def cpu_s(store: LocalStore) -> float:

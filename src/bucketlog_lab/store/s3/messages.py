@@ -19,6 +19,8 @@ class Request(Struct):
     headers: dict[str, str]  # names in lower case
     body: bytes
     arrived_at: float  # monotonic time of the first byte
+    head_bytes: int = 0
+    opens_connection: bool = False
 
     # Filled in by `address`.
     path: str = ""

@@ -15,12 +15,15 @@ import httptools
 
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import FileSlice, Reply, Request, http_date
+from bucketlog_lab.store.server.links import TURN_BYTES, Wire
 
 MAX_BODY_BYTES: Final = 1 << 30  # a body is held in memory; larger objects go up in parts
 MAX_HEADER_BYTES: Final = 1 << 20
 COPIED_BYTES: Final = 64 * 1024  # up to here, a copy costs less than a second send
 PACING_STEP_S: Final = 0.0125
 STATUS_LINES: Final = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
+# S3 sends these with every reply. They are about half of an idle poll's bytes, so the counts need them.
+S3_HEADERS: Final = f"x-amz-id-2: {'0' * 76}\r\nx-amz-request-id: {'0' * 16}\r\nServer: bucketlog-lab\r\n"
 
 
 class Connection(asyncio.Protocol):
@@ -42,6 +45,7 @@ class Connection(asyncio.Protocol):
         self._task: asyncio.Task[None] | None = None
         self._wakeup: asyncio.Future[None] | None = None
         self._receiving = False
+        self._is_new = True
         self._received_bytes = 0
         self._allowed_bytes = MAX_HEADER_BYTES
 
@@ -71,7 +75,8 @@ class Connection(asyncio.Protocol):
     def on_message_begin(self) -> None:
         self.idle_since = None
         self._receiving = True
-        self._request = Request("", b"", {}, b"", time.monotonic())
+        self._request = Request("", b"", {}, b"", time.monotonic(), opens_connection=self._is_new)
+        self._is_new = False
         self._chunks: list[bytes] = []
 
     def on_url(self, fragment: bytes) -> None:
@@ -80,6 +85,7 @@ class Connection(asyncio.Protocol):
     def on_header(self, name: bytes, value: bytes) -> None:
         headers, key, text = self._request.headers, name.decode("latin-1").lower(), value.decode("latin-1")
         headers[key] = f"{headers[key]},{text}" if key in headers else text
+        self._request.head_bytes += len(name) + len(value) + len(": \r\n")
 
     def on_headers_complete(self) -> None:
         headers = self._request.headers
@@ -95,6 +101,7 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         request = self._request
         request.method = self._parser.get_method().decode()
+        request.head_bytes += len(request.method) + len(request.target) + len("  HTTP/1.1\r\n\r\n")
         request.body = b"".join(self._chunks)
         self._chunks.clear()
         self._receiving, self._received_bytes, self._allowed_bytes = False, 0, MAX_HEADER_BYTES
@@ -120,17 +127,24 @@ class Connection(asyncio.Protocol):
             elif not self._receiving:
                 self.idle_since = time.monotonic()
 
-    async def send(self, reply: Reply, bytes_per_s: float | None = None) -> None:
-        head, body = self._head_of(reply), reply.body
+    async def send(self, reply: Reply, bytes_per_s: float | None = None, wire: Wire | None = None) -> None:
+        """At no more than this connection's `bytes_per_s`, and in turn with the others on its `wire`."""
+        head, body = self.head_of(reply), reply.body
         step_bytes = max(1, int(bytes_per_s * PACING_STEP_S)) if bytes_per_s else max(1, len(body))
+        started = carried_at = time.monotonic()
         if len(body) <= min(COPIED_BYTES, step_bytes):
+            if wire:
+                await wire.carry(len(head) + len(body), started)
             self._write(head + reply.whole_body())
             return
+        if wire:
+            step_bytes, carried_at = min(step_bytes, TURN_BYTES), await wire.carry(len(head), started)
         self._write(head)
-        started = time.monotonic()
         try:
             for start in range(0, len(body), step_bytes):
                 end = min(start + step_bytes, len(body))
+                if wire:
+                    carried_at = await wire.carry(end - start, carried_at)
                 if bytes_per_s:
                     await sleep_until(started + end / bytes_per_s)
                 if self._transport.is_closing():
@@ -177,15 +191,16 @@ class Connection(asyncio.Protocol):
                     self._loop.remove_writer(duplicate)
                     os.close(duplicate)
 
-    def _head_of(self, reply: Reply) -> bytes:
+    def head_of(self, reply: Reply) -> bytes:
         length = len(reply.body) if reply.announced_bytes is None else reply.announced_bytes
         length_line = "" if reply.status in (204, 304) else f"Content-Length: {length}\r\n"
         date = http_date(int(self._now()))
-        return f"{STATUS_LINES[reply.status]}Date: {date}\r\n{reply.headers}{length_line}\r\n".encode("latin-1")
+        head = f"{STATUS_LINES[reply.status]}Date: {date}\r\n{S3_HEADERS}{reply.headers}{length_line}\r\n"
+        return head.encode("latin-1")
 
     def _refuse(self, error: S3Error) -> None:
         reply = error.reply()
-        self._write(self._head_of(reply) + reply.whole_body())
+        self._write(self.head_of(reply) + reply.whole_body())
         self.close()
 
     def _write(self, data: bytes) -> None:

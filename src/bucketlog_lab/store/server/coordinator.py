@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
-import uvloop
 
 from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.store.disk.bodies import remove_bodies
@@ -60,7 +59,7 @@ def serve(
                     workers_link.close()
                     links[pid] = link
             coordinator = Coordinator(folder, tallies, settings)
-            uvloop.run(coordinator.run(links, faults, exit_with_stdin, lambda: announce(endpoint_of(host, port))))
+            asyncio.run(coordinator.run(links, faults, exit_with_stdin, lambda: announce(endpoint_of(host, port))))
         finally:
             for pid in links:
                 os.kill(pid, signal.SIGKILL)
@@ -72,7 +71,7 @@ def become_worker(worker: Worker, link: socket.socket, listener: socket.socket) 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     try:
-        uvloop.run(worker.run(link, listener))
+        asyncio.run(worker.run(link, listener))
     except Exception:
         traceback.print_exc()
     finally:
@@ -154,7 +153,7 @@ class Coordinator:
             case "release" | "reset_stats":
                 await self._ask_workers(name)
             case "clock":
-                return time.monotonic()
+                return time.monotonic(), time.time() + self._settings.clock_offset_s
             case "pids":
                 return [os.getpid(), *self._workers]
             case _:

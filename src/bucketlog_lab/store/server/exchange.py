@@ -15,8 +15,10 @@ from bucketlog_lab.store.s3.routes import perform
 from bucketlog_lab.store.s3.signature import authenticate
 from bucketlog_lab.store.server.connection import COPIED_BYTES, Connection, sleep_until
 from bucketlog_lab.store.server.injector import READS, Armed, Injector
+from bucketlog_lab.store.server.links import Wire
 from bucketlog_lab.store.server.meter import Meter
-from bucketlog_lab.store.settings import READ_ONLY_CLIENT
+from bucketlog_lab.store.settings import READ_ONLY_CLIENT, site_of
+from bucketlog_lab.store.stats import NO_REPLY
 
 HASHED_ON_LOOP_BYTES: Final = 256 * 1024
 HTML_TYPE: Final = "Content-Type: text/html\r\n"
@@ -36,16 +38,13 @@ class Exchange:
         self._bytes_per_s = self._profile.connection_bytes_per_s if self._profile else None
         self._faults: list[Armed] = []
         self._way_out_s = 0.0
+        self._wire_out: Wire | None = None
         self._effect_at = request.arrived_at
 
     async def run(self) -> None:
         request = self._request
         await self._check()
-        if self._profile:
-            self._way_out_s = self._injector.latency_s(self._profile, request) / 2
-            self._effect_at += len(request.body) / self._profile.connection_bytes_per_s + self._way_out_s
-            await sleep_until(self._effect_at)
-
+        await self._travel_in()
         self._faults = self._injector.aimed_at(request)
         if not self._faults:
             reply: Reply | None = await self._take_effect()
@@ -53,6 +52,20 @@ class Exchange:
             reply = await self._take_effect_among_faults()
         if reply is not None:
             await self._deliver(reply)
+
+    async def _travel_in(self) -> None:
+        """Half of each latency comes before the effect, and the other half after it."""
+        request, size = self._request, self._request.head_bytes + len(self._request.body)
+        if self._profile:
+            self._way_out_s = self._injector.latency_s(self._profile, request) / 2
+            self._effect_at += size / self._profile.connection_bytes_per_s
+        if route := self._injector.routes.get(site_of(request.client)):
+            self._effect_at = max(self._effect_at, await route.up.carry(size, request.arrived_at))
+            self._effect_at += route.round_trip_s if request.opens_connection else 0.0  # the handshake
+            self._way_out_s += route.round_trip_s / 2
+            self._wire_out = route.down
+        self._effect_at += self._way_out_s
+        await sleep_until(self._effect_at)
 
     async def _check(self) -> None:
         request = self._request
@@ -125,7 +138,7 @@ class Exchange:
         return None
 
     async def _abandon(self, after_s: float | None = 0) -> None:
-        self._meter.count(self._request, None)
+        self._meter.count(self._request, NO_REPLY, 0)
         if after_s != 0:
             await self._connection.wait_until_closed(after_s)
         self._connection.reset()
@@ -144,8 +157,8 @@ class Exchange:
         if self._way_out_s:
             # The store's own work, such as the sync, is part of the latency drawn and not added to it.
             await sleep_until(self._effect_at + self._way_out_s)
-        self._meter.count(self._request, reply)
-        await self._connection.send(reply, self._bytes_per_s)
+        self._meter.count(self._request, reply.status, len(self._connection.head_of(reply)) + len(reply.body))
+        await self._connection.send(reply, self._bytes_per_s, self._wire_out)
         if damage and damage.fault.kind == "cut_body":
             self._connection.close()
 

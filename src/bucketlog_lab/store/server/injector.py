@@ -10,7 +10,8 @@ from xxhash import xxh3_64_intdigest
 
 from bucketlog_lab.store.faults import Fault, key_in_bucket
 from bucketlog_lab.store.s3.messages import Request
-from bucketlog_lab.store.server.tallies import READ_LIMIT_SLOT, WRITE_LIMIT_SLOT, Slot, Tallies
+from bucketlog_lab.store.server.links import Route, Wire
+from bucketlog_lab.store.server.tallies import LINK_SLOTS, READ_LIMIT_SLOT, WRITE_LIMIT_SLOT, Slot, Tallies
 from bucketlog_lab.store.settings import PROFILES, Profile, Settings
 
 READS = ("GET", "HEAD", "LIST")
@@ -71,6 +72,7 @@ class Injector:
         self.settings = Settings()
         self.profile: Profile | None = None
         self.armed: dict[int, Armed] = {}
+        self.routes: dict[str, Route] = {}  # by site
         self._tallies = tallies
         self._worker = worker
         self._read_limit = tallies.slot(READ_LIMIT_SLOT, worker)
@@ -83,6 +85,11 @@ class Injector:
             self._latencies.seed(f"{settings.seed} {self._worker}")
         self.settings = settings
         self.profile = PROFILES[settings.profile] if settings.profile else None
+        slots = (self._tallies.slot(number, self._worker) for number in LINK_SLOTS)
+        self.routes = {
+            site: Route(link.round_trip_s, Wire(next(slots), link.bytes_per_s), Wire(next(slots), link.bytes_per_s))
+            for site, link in settings.links.items()
+        }
         before = self.armed
         self.armed = {
             number: before.get(number)

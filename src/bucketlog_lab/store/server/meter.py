@@ -2,8 +2,9 @@
 
 from collections import Counter, defaultdict
 
-from bucketlog_lab.store.s3.messages import Reply, Request
-from bucketlog_lab.store.stats import NO_REPLY, Row, Stats
+from bucketlog_lab.store.s3.messages import Request
+from bucketlog_lab.store.settings import site_of
+from bucketlog_lab.store.stats import Row, Stats
 
 
 class Meter:
@@ -14,15 +15,15 @@ class Meter:
     def note_lag(self, lag_s: float) -> None:
         self.lags_ms[max(0, round(lag_s * 1000))] += 1
 
-    def count(self, request: Request, reply: Reply | None) -> None:
-        counts = self._counts[request.client, request.kind, NO_REPLY if reply is None else reply.status]
+    def count(self, request: Request, status: int, bytes_out: int) -> None:
+        counts = self._counts[request.client, request.kind, status]
         counts[0] += 1
-        counts[1] += len(request.body)
-        counts[2] += 0 if reply is None else len(reply.body)
+        counts[1] += request.head_bytes + len(request.body)
+        counts[2] += bytes_out
 
     def rows(self, client: str | None) -> list[Row]:
         return Stats(
-            Row(kind, status, *counts)
+            Row(site_of(name), kind, status, *counts)
             for (name, kind, status), counts in self._counts.items()
             if client in (None, name)
         ).rows

@@ -1,4 +1,4 @@
-"""Counters in memory shared by the workers, for rate limits and for counting a fault's strikes.
+"""Counters in memory shared by the workers, for rate limits, sites' links and counting a fault's strikes.
 
 Each worker adds only to its own cell and reads the sum, so the busy paths take no lock. On a crowded machine a
 lock's holder is often descheduled, and would stall every other worker.
@@ -12,10 +12,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Final
 
+from bucketlog_lab.store.settings import MAX_LINKS
+
 SLOTS: Final = 4096
 READ_LIMIT_SLOT: Final = 0
 WRITE_LIMIT_SLOT: Final = 1
-FAULT_SLOTS: Final = range(2, SLOTS)
+LINK_SLOTS: Final = range(2, 2 + 2 * MAX_LINKS)  # one for each direction
+FAULT_SLOTS: Final = range(LINK_SLOTS.stop, SLOTS)
 BURST_S: Final = 0.2  # an idle rate limit saves up this much of its rate
 
 
@@ -27,12 +30,12 @@ class Tally:
     def total(self) -> float:
         return sum(self._cells)
 
-    def add(self, amount: int = 1) -> None:
+    def add(self, amount: float = 1) -> None:
         self._cells[self._worker] += amount
 
 
 class Slot:
-    """The shared state of one fault or rate limit."""
+    """The shared state of one fault, rate limit or direction of a link."""
 
     def __init__(self, cells: "memoryview[float]", workers: int, worker: int) -> None:
         self._cells = cells
@@ -55,6 +58,14 @@ class Slot:
             return False
         self._admitted.add(cost)
         return True
+
+    def queue(self, ready_at: float, seconds: float) -> float:
+        """First come, first served. Returns when a turn of this length ends."""
+        busy_s = self._admitted.total()
+        if (begins_at := busy_s + self._cells[-1]) < ready_at:  # the last cell holds the time spent idle
+            begins_at, self._cells[-1] = ready_at, ready_at - busy_s
+        self._admitted.add(seconds)
+        return begins_at + seconds
 
 
 class Tallies:

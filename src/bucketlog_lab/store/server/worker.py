@@ -53,7 +53,7 @@ class Worker:
             self._close_idle_connections()
 
     def _accept_all(self, listener: socket.socket) -> None:
-        """The loop's own server accepts one connection a turn, which keeps a crowd waiting for seconds under load."""
+        """All at once, or under load a crowd would wait through many turns of the loop."""
         loop = asyncio.get_running_loop()
         connect = partial(Connection, self._answer, self._injector.now, self._connections)
         while True:
@@ -88,7 +88,7 @@ class Worker:
         if request.method == "HEAD":
             reply.body = b""
         if not is_control:
-            self._meter.count(request, reply)
+            self._meter.count(request, reply.status, len(connection.head_of(reply)) + len(reply.body))
         await connection.send(reply)
 
     async def _control(self, request: Request) -> Reply:

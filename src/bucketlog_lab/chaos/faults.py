@@ -1,4 +1,4 @@
-"""Seeded faults for the store, processes and disks of one host. Each is undone, at the latest when the storm ends."""
+"""Seeded faults for the store, processes and disks of one host. Each is undone, at the latest when the phase ends."""
 
 import heapq
 import itertools
@@ -9,9 +9,9 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from bucketlog_lab.bench.rig import client_of
 from bucketlog_lab.chaos.holding import HOLDER
 from bucketlog_lab.chaos.host import Host, Slot
+from bucketlog_lab.fleet.harness import client_of
 from bucketlog_lab.store import Fault, LocalStore
 
 COMBINER = "combiner"
@@ -27,12 +27,12 @@ _WEATHER: dict[str, dict[str, Any]] = {
 _AIM_S = 1.0  # how long to wait for a member to be in the state aimed at
 
 
-class Mischief:
+class FaultPhase:
     def __init__(self, host: Host, store: LocalStore, victims: list[Slot]) -> None:
         self._host = host
         self._store = store
         self._victims = victims
-        self._rng = Random(f"mischief {host.options['seed']}")
+        self._rng = Random(f"mischief {host.options['seed']}")  # another word would give each seed other faults
         self._ttl_s: float = host.options["ttl"]
         self._faults: list[Fault] = []
         self._busy: set[int] = set()  # members that are stopped or dead
@@ -59,7 +59,7 @@ class Mischief:
         }
 
     def run(self, until_s: float, gap_s: float) -> None:
-        """Every kind of strike is tried once before any is tried again, or the storm ends."""
+        """Every kind of strike is tried once before any is tried again, or the phase ends."""
         for slot in self._victims:
             self._keep_disk(slot)
         self._host.sleep_until(0)
@@ -128,7 +128,7 @@ class Mischief:
         if disk == "same":
             self._keep_disk(slot)
         else:
-            old = self._host.notices / f"disk-{slot.index}"
+            old = self._host.scratch / f"disk-{slot.index}"
             self._host.replace_disk(slot, old if disk == "old" and old.exists() else None)
         self._come_back(slot, self._rng.uniform(0, 2), partial(self._host.spawn, slot))
         return True
@@ -137,14 +137,14 @@ class Mischief:
         """A copy made while the member is stopped is what a crash would leave."""
         if self._host.shares_checkout(slot):
             return
-        kept = self._host.notices / f"disk-{slot.index}"
+        kept = self._host.scratch / f"disk-{slot.index}"
         shutil.rmtree(kept, ignore_errors=True)
         if process := slot.process:
             process.pause()
             while process.alive and not process.paused:
                 time.sleep(0.001)
-        if self._host.path(slot.index).exists():
-            shutil.copytree(self._host.path(slot.index), kept)
+        if self._host.checkout(slot.index).exists():
+            shutil.copytree(self._host.checkout(slot.index), kept)
         if process:
             process.resume()
 

@@ -1,0 +1,130 @@
+"""What every workload stands on: the harness, with a seeded store, the fleet's layout and the record of the run."""
+
+import argparse
+import contextlib
+import sysconfig
+import tempfile
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+
+import bucketlog
+from bucketlog import aio
+from bucketlog_lab.bench import cpu
+from bucketlog_lab.bench.dataset import Checksum, Seed, append_records
+from bucketlog_lab.bench.layout import LINKS, Layout
+from bucketlog_lab.bench.records import HostRecord, Mark
+from bucketlog_lab.fleet import Link, harness
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, Harness, client_of, count
+
+RECORDS_A_TASK = 100_000
+MARK_LEAD_S = 0.05
+
+
+def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -> None:
+    harness.add_arguments(parser, "s3://bucketlog/bench", many_hosts=many_hosts)
+    group = parser.add_argument_group("the setting")
+    group.add_argument("--records", type=count, default=100_000, help="to seed a new store with (%(default)s)")
+    group.add_argument("--profile", choices=["s3", "none"], default="s3", help="none has no latency, limit or link")
+    links = group.add_mutually_exclusive_group()
+    links.add_argument("--all-near", action="store_true", help="put every site next to the store")
+    links.add_argument("--real-links", action="store_true", help="leave the links to the network; a host has one site")
+    group.add_argument("--no-sharing", action="store_true", help="give every checkout a machine of its own")
+    group.add_argument("--warm-up-s", type=float, default=0, help="at least this long open before the start")
+    group.add_argument("--json", action="store_true", help="print the figures as one line of JSON")
+    if many_hosts:
+        group.add_argument("--out", help="write this host's records here, for `bench report`")
+
+
+class BenchHarness(Harness):
+    command: Path  # the `bucketlog` of the product that is measured
+
+    def __init__(self, workload: str, args: argparse.Namespace) -> None:
+        super().__init__(args)
+        self.record = HostRecord(workload, self.options, self.run, args.host_index, CORES)
+        self.struck: dict[int, str] = {}  # members that the harness hit with "kill" or "pause"
+        self.members: list[int] = []  # this host's
+
+    def find_product(self) -> None:
+        self.record.product, scripts = self.call(_find_product, None)
+        self.command = Path(scripts, "bucketlog")
+
+    def place(self, layout: Layout) -> None:
+        self.record.layout = layout = Layout(layout.sizes, shares_machines=not self.args.no_sharing)
+        self.members = layout.among(self.hosts.count, by_site=self.args.real_links)[self.hosts.index]
+        if self.args.real_links and self.members:
+            self.say(f"this host is at the site {layout.site_of(self.members[0])}")
+
+    def client(self, member: int) -> str:
+        """The access key id, from which the store knows a member's site."""
+        return f"{self.record.layout.site_of(member)}.{client_of(member)}"
+
+    def member_environ(self, member: int) -> dict[str, str]:
+        return self.environ(self.client(member), self.folder / "machines" / self.record.layout.machine_of(member))
+
+    def set_profile(self, *, timed: bool) -> None:
+        """Setting up and auditing run at the store's full speed, with no faults."""
+        if self.hosts.leads:
+            is_slow = timed and self.args.profile == "s3"
+            self.store.clear_faults()
+            self.store.set_profile("s3" if is_slow else None)
+            self.store.set_links(LINKS if is_slow and not (self.args.all_near or self.args.real_links) else {})
+
+    def seed(self) -> Seed:
+        """Create and fill the store, unless an earlier run has."""
+        key = f"{self.url}-lab/seed"
+        self.set_profile(timed=False)
+        if self.hosts.leads and self.store.read(key) is None:
+            self.store.write(key, msgspec.json.encode(self._fill()))
+        self.hosts.exchange()
+        self.record.seed = msgspec.json.decode(self.store.read(key) or b"", type=Seed)
+        return self.record.seed
+
+    def mark(self, name: str, moment: float | None = None) -> None:
+        """Note the store's counts, after waiting for `moment`. Reports take the difference of two marks."""
+        if moment is not None:
+            self.hosts.sleep_until(moment)
+        if self.hosts.leads:
+            self.record.marks[name] = Mark(self.hosts.now(), self.store.stats().rows, self.store.lag_s())
+
+    def mark_again_before(self, name: str, moment: float) -> None:
+        """Move a mark to just before `moment`, and wait for that. If the counts come too late, the mark stays."""
+        if self.hosts.leads:
+            began, lag_s = self.hosts.now(), self.store.lag_s()  # which also shows how long the store takes to answer
+            self.hosts.sleep_until(moment - MARK_LEAD_S - 3 * (self.hosts.now() - began))
+            mark = Mark(self.hosts.now(), self.store.stats().rows, lag_s)
+            if self.hosts.now() < moment:
+                self.record.marks[name] = mark
+        self.hosts.sleep_until(moment)
+
+    def sampling_cpu(self) -> contextlib.AbstractContextManager[None]:
+        store_pids = self.store.pids() if urlsplit(self.store.endpoint).hostname in ("127.0.0.1", "localhost") else []
+        return cpu.sampling(self.record.cpu, self.hosts.now, store_pids)
+
+    def _fill(self) -> Seed:
+        records = self.args.records
+        self.say(f"seeding {records:,} records")
+        seed = Seed(0, Checksum(), Checksum())
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            path = f"{scratch}/records.jsonl"
+            tasks = [(path, first, min(records, first + RECORDS_A_TASK)) for first in range(0, records, RECORDS_A_TASK)]
+            launches = [(task, self.environ("harness")) for task in tasks]
+            for everything, busy_area in self.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
+                seed.everything.merge(Checksum(*everything))
+                seed.busy_area.merge(Checksum(*busy_area))
+            seed.commit = self.call(_import, (self.url, f"{scratch}/checkout", path))
+        return seed
+
+
+async def _find_product(_link: Link, _argument: None) -> tuple[str, str]:
+    return str(Path(bucketlog.__file__).parent), sysconfig.get_path("scripts")
+
+
+async def _import(_: Link, task: tuple[str, str, str]) -> int:
+    url, checkout, path = task
+    await aio.init(url, checkout)
+    async with aio.open(checkout) as db:
+        await db.import_file(path)
+        await db.snapshot()
+        return (await db.sync()).commit

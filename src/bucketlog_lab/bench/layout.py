@@ -1,0 +1,73 @@
+"""The reference fleet: which site and machine each checkout is on, and which test host runs it."""
+
+import math
+from collections import defaultdict
+from typing import Self
+
+from msgspec import Struct
+
+from bucketlog_lab.fleet import FleetError
+from bucketlog_lab.store import SiteLink
+
+CLOUD, OFFICE, FAR = "cloud", "office", "far"
+LINKS = {OFFICE: SiteLink(0.040, 1e9 / 8), FAR: SiteLink(0.200, 300e6 / 8)}
+CHECKOUTS_A_CLOUD_MACHINE = 20
+TRANSFER_DOLLARS_A_GB = 0.09  # for what the store sends over the links
+
+
+class Layout(Struct):
+    """Members are numbered through the sites in order, so the first seven in ten, the runners, are in the cloud."""
+
+    sizes: dict[str, int]
+    shares_machines: bool = True
+
+    @classmethod
+    def reference(cls, checkouts: int) -> Self:
+        cloud, far = math.ceil(checkouts * 7 / 10), checkouts // 10
+        return cls({CLOUD: cloud, OFFICE: checkouts - cloud - far, FAR: far})
+
+    @property
+    def sites(self) -> list[str]:
+        return [site for site, size in self.sizes.items() if size]
+
+    def site_of(self, member: int) -> str:
+        for site, size in self.sizes.items():
+            if (member := member - size) < 0:
+                return site
+        raise IndexError("the fleet has no such member")
+
+    def machine_of(self, member: int) -> str:
+        site = self.site_of(member)
+        return f"{site}-{member - member % CHECKOUTS_A_CLOUD_MACHINE * (site == CLOUD and self.shares_machines)}"
+
+    def machines(self, site: str) -> list[list[int]]:
+        """The members of each."""
+        machines = defaultdict(list)
+        for member in range(sum(self.sizes.values())):
+            if self.site_of(member) == site:
+                machines[self.machine_of(member)].append(member)
+        return list(machines.values())
+
+    def among(self, hosts: int, *, by_site: bool) -> list[list[int]]:
+        """Each host's members. A machine is never split, and with `by_site` a host has only one site's."""
+        shares: list[list[int]] = [[] for _ in range(hosts)]
+        host_sites = self._host_sites(hosts) if by_site else None
+        for site in self.sites:
+            eligible = [share for host, share in enumerate(shares) if not host_sites or host_sites[host] == site]
+            for machine in self.machines(site):
+                min(eligible, key=len).extend(machine)
+        return shares
+
+    def _host_sites(self, hosts: int) -> list[str]:
+        """In proportion and in order: of 20 hosts, 14 in the cloud, then 4 in the office and 2 far."""
+        counts = dict.fromkeys(self.sites, 1)
+        if hosts < len(counts):
+            raise FleetError(f"--real-links needs a host for each of the {len(counts)} sites.")
+        for _ in range(hosts - len(counts)):
+            counts[max(counts, key=lambda site: self.sizes[site] / counts[site])] += 1
+        return [site for site, count in counts.items() for _ in range(count)]
+
+
+def evenly(chosen: int, checkouts: int) -> list[int]:
+    """That many members, with the same share of every site and machine."""
+    return [rank * checkouts // chosen for rank in range(chosen)]
