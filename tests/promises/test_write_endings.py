@@ -170,4 +170,4 @@ def test_the_blocking_transact_runs_an_async_function_and_gives_its_value(url, t
         with pytest.raises(InvalidInput, match="generator"):
             db.transact(generator)
         read = db.transact(lambda tx: tx.get("k").value)
-        assert (read.value, read.read_at) == (1, 1)
+        assert (read.commit, read.value, read.read_at) == (None, 1, 1)

@@ -52,7 +52,7 @@ class Attempts:
         request, turn = transaction._request(self._message), self._turn
         if not request.writes.keys:
             await self._leave_queue()
-            return Transacted(transaction.commit, transaction.lineage, value, transaction.commit)
+            return Transacted(None, transaction.lineage, value, transaction.commit)
         if turn is None:
             key = await self._checkout.read(lambda newest: contended_key(newest, request), None)
             if key is not None:
