@@ -37,6 +37,7 @@ if TYPE_CHECKING:
     from bucketlog.jobs.control import WorkControl
     from bucketlog.jobs.definitions import JobDefinition
     from bucketlog.jobs.model import Attempt, Job, RunningJob, WorkEvent, WorkReport
+    from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
 else:
     # Most programs and commands never use these, so they are imported when first asked for.
     _LAZY = {
@@ -47,6 +48,8 @@ else:
         "WorkReport": "jobs.model",
         "JobDefinition": "jobs.definitions",
         "WorkControl": "jobs.control",
+        "Schedule": "jobs.schedule_changes",
+        "ScheduleChange": "jobs.schedule_changes",
     }
 
     def __getattr__(name: str) -> object:
@@ -88,6 +91,8 @@ __all__ = [
     "RunningJob",
     "Saved",
     "Scan",
+    "Schedule",
+    "ScheduleChange",
     "Snapshot",
     "Status",
     "Transacted",

@@ -10,6 +10,7 @@ from manual import PAGES, ROOT, prose_of, text_of
 import bucketlog
 from bucketlog import aio
 from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.schedules import AsyncScheduleBook
 
 REFERENCE = text_of("docs/python.md")
 EXPORTS = {name: getattr(bucketlog, name) for name in bucketlog.__all__ if name != "aio"}
@@ -77,7 +78,7 @@ def test_every_member_of_a_public_type_is_in_its_row(name):
 
 
 def test_signatures_match_the_code():
-    owners = {"": aio, "db.": aio.Database, "db.jobs.": AsyncJobLedger}
+    owners = {"": aio, "db.": aio.Database, "db.jobs.": AsyncJobLedger, "db.schedules.": AsyncScheduleBook}
     for prefix, owner in owners.items():
         for name in public(owner):
             if inspect.isfunction(function := getattr(owner, name)):

@@ -49,7 +49,7 @@ class Attempts:
             value = await value
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        request, turn = transaction._request(self._message), self._turn
+        request, turn = await transaction._request(self._message), self._turn
         if not request.writes.keys:
             await self._leave_queue()
             return Transacted(None, transaction.lineage, value, transaction.commit)

@@ -7,6 +7,7 @@ from bucketlog.api.history import AsyncHistory, History
 from bucketlog.api.jobs import AsyncJobs, Jobs
 from bucketlog.api.leases import AsyncLeases, Leases
 from bucketlog.api.reads import AsyncReads, Reads
+from bucketlog.api.schedules import AsyncSchedules, Schedules
 from bucketlog.api.status import AsyncHealth, Health
 from bucketlog.api.transfer import AsyncTransfer, Transfer
 from bucketlog.api.upkeep import AsyncUpkeep, Upkeep
@@ -14,7 +15,15 @@ from bucketlog.api.writes import AsyncWrites, Writes
 
 
 class AsyncDatabase(
-    AsyncJobs, AsyncLeases, AsyncReads, AsyncWrites, AsyncHistory, AsyncTransfer, AsyncUpkeep, AsyncHealth
+    AsyncJobs,
+    AsyncSchedules,
+    AsyncLeases,
+    AsyncReads,
+    AsyncWrites,
+    AsyncHistory,
+    AsyncTransfer,
+    AsyncUpkeep,
+    AsyncHealth,
 ):
     """Use it from the event loop that opened it."""
 
@@ -33,7 +42,7 @@ class AsyncDatabase(
         await self.close()
 
 
-class Database(Jobs, Leases, Reads, Writes, History, Transfer, Upkeep, Health):
+class Database(Jobs, Schedules, Leases, Reads, Writes, History, Transfer, Upkeep, Health):
     """Any number of threads may share it."""
 
     _inner: AsyncDatabase

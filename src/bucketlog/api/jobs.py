@@ -51,15 +51,15 @@ class AsyncJobLedger:
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
         jobs = submissions.prepare(checkout, [wanted | {"delay": delay}])
-        [(id, stored)] = jobs.items()
+        [id] = jobs
         max_staleness: float | None = self._database._max_staleness or 0
-        while (request := await checkout.read(lambda view: submissions.adding(view, jobs), max_staleness)).expect:
+        while (request := await submissions.dated_addition(checkout, jobs, max_staleness)).expect:
             try:
                 saved = await checkout.commit(replace(request, message=f"submit job {id}"), ambient_fences(checkout))
             except Conflict:
                 max_staleness = 0
             else:
-                return replace(ledger.Entry(id, stored, saved.commit).show(checkout.remote.time()), created=True)
+                return replace(ledger.Entry(id, jobs[id], saved.commit).show(checkout.remote.time()), created=True)
         # It may be pruned between the two reads.
         return await self.show(id) or await self.submit(name, id, args, queue=queue, priority=priority, delay=delay)
 
@@ -123,7 +123,7 @@ class AsyncJobLedger:
         give_up_at = checkout.env.now() + checkout.timeout_s
         while checkout.env.now() < give_up_at:
             entry = await checkout.read(lambda view: ledger.load(view, id), 0)
-            if entry and (request := change(entry, checkout.remote.time())):
+            if entry and (request := change(entry, checkout.remote.clock.latest())):
                 try:
                     await checkout.commit(request, ambient_fences(checkout))
                 except Conflict:

@@ -89,7 +89,7 @@ class Transaction:
             return Record(key.decode(), None, 0, self.commit, self.lineage)
         return Record(key.decode(), decode_value(value), -1, self.commit, self.lineage)
 
-    def _request(self, message: str) -> Request:
+    async def _request(self, message: str) -> Request:
         writes = Writes(list(self._writes), list(self._writes.values()))
         documents.require_commit_size(len(writes.keys) + len(self._expect), writes.size())
         documents.require_message(message)
@@ -99,4 +99,5 @@ class Transaction:
             return request
         from bucketlog.jobs import ledger, submissions
 
+        await submissions.redate(self._checkout, self._jobs)
         return ledger.joined(request, submissions.adding(self._view._view, self._jobs))

@@ -15,6 +15,8 @@ _KEY = Option("KEY", "any text; put -- before a key that starts with a dash")
 _PREFIX = Option("[PREFIX]", "only the keys that start with this", default="")
 _URL = Option("URL", "s3://bucket/prefix")
 _JOB_ID = Option("ID", "the job's id")
+_SCHEDULE = Option("NAME", "the scheduled job's name")
+_CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
 _MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
 _OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
 _IF_VERSION = Option("--if-version N", "only if the record has this version", type=count, excludes="condition")
@@ -213,6 +215,18 @@ _WORK = [
     ),
     Command("job retry", "jobs.retry", "Make a failed, lost or cancelled job pending again", _JOB_ID),
     Command("job cancel", "jobs.cancel", "End a pending or running job", _JOB_ID),
+    Command("schedule list", "schedules.list_schedules", "List the store's schedules, with their next slots"),
+    Command(
+        "schedule apply",
+        "schedules.apply",
+        "Give the store the schedules in bucketlog.toml, from now on",
+        Option("[NAME]", "only this job's; it is removed if the file has none"),
+        _CONFIG,
+        Option("--prune", "also remove the schedules of jobs that the file does not define"),
+        _DRY_RUN,
+    ),
+    Command("schedule pause", "schedules.pause", "Submit none of a schedule's slots", _SCHEDULE, _DRY_RUN),
+    Command("schedule resume", "schedules.resume", "Go on from a paused schedule's next slot", _SCHEDULE, _DRY_RUN),
     Command(
         "work",
         "services.work",
@@ -221,7 +235,7 @@ _WORK = [
         _TTL,
         Option("-j --concurrency N", "jobs at once; 1", type=count, default=1),
         Option("--queue QUEUE", 'take work from this queue instead of "default"; may be repeated', action="append"),
-        Option("--config FILE", "in place of the workspace's bucketlog.toml"),
+        _CONFIG,
         _METRICS,
     ),
 ]

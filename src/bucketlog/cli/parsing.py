@@ -21,6 +21,7 @@ _OTHER_NAMES = {
     "list": "scan",
     "clone": "join",
     "jobs": "job",
+    "schedules": "schedule",
 }
 
 
@@ -148,7 +149,7 @@ def _add(parser: Any, options: Iterable[Option]) -> None:
 def _overview(groups: dict[str, list[Command]]) -> str:
     lines = ["usage: bucketlog [options] COMMAND ...", "", "A shared record store, leases and jobs on one S3 bucket."]
     for title, commands in groups.items():
-        lines += "", title, *(f"  {command.name:<12} {command.help}" for command in commands)
+        lines += "", title, *(f"  {command.name:<16} {command.help}" for command in commands)
     lines += "", "Options, before or after the command"
     lines += (f"  {', '.join(o.flags) + ' ' + o.placeholder:<20} {o.help}" for o in GLOBAL_OPTIONS)
     lines += f"  {'--version':<20} print the version", "", "`bucketlog COMMAND --help` describes a command.", ""

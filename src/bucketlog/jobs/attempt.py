@@ -191,7 +191,7 @@ class Attempts:
         await held.lease.abandon(request)
 
     def _completion(self, view: View, held: _Held, outcome: Outcome, error: str) -> tuple[Attempt, Request]:
-        entry, ending, now = ledger.load(view, held.entry.id), held.ending, self._checkout.remote.time()
+        entry, ending, now = ledger.load(view, held.entry.id), held.ending, self._checkout.remote.clock.present()
         if entry is None or entry.generation != held.lease.generation:
             entry = held.entry  # the grant has closed, so the commit will be refused
         if entry.stored.state == "cancelled":

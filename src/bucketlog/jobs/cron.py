@@ -44,10 +44,16 @@ def next_slot(schedule: str, timezone: str, after: float) -> float:
     return next(_slots_after(schedule, timezone, after), math.inf)
 
 
+@lru_cache(maxsize=4096)
+def previous_slot(schedule: str, timezone: str, before: int) -> int | None:
+    moments = CronSim(_expression(schedule), datetime.fromtimestamp(before, ZoneInfo(timezone)), reverse=True)
+    return next((slot for moment in moments if (slot := int(moment.timestamp())) < before), None)
+
+
 @lru_cache(maxsize=256)
 def slots_to_submit(schedule: str, timezone: str, missed: str, after: float, now: int) -> list[int]:
     """Those in (after, now] that the policy keeps. Only the end of a long gap is walked."""
-    wanted = MAX_MISSED_SLOTS if missed == "all" else 1
+    wanted = most_kept(missed)
     if missed == "skip":
         after = max(after, now - ON_TIME_S)
     reach_s = 60.0
@@ -63,10 +69,43 @@ def slot_id(name: str, slot: int) -> str:
     return f"{name}@{datetime.fromtimestamp(slot, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
+def slot_of(name: str, id: str) -> int | None:
+    try:
+        return int(datetime.strptime(id.removeprefix(f"{name}@"), "%Y-%m-%dT%H:%M:%S%z").timestamp())
+    except ValueError:
+        return None
+
+
+def most_kept(missed: str) -> int:
+    return MAX_MISSED_SLOTS if missed == "all" else 1
+
+
+@lru_cache(maxsize=4096)
+def fields(schedule: str) -> tuple[str, ...]:
+    """Its six fields, from the second to the day of the week."""
+    given = tuple(_expression(schedule).upper().split())
+    return ("0", *given) if len(given) == 5 else given
+
+
+def runs_every_hour(schedule: str) -> bool:
+    return fields(schedule)[2] == "*"
+
+
+def _expression(schedule: str) -> str:
+    return _NICKNAMES.get(schedule.strip(), schedule)
+
+
 def _slots_after(schedule: str, timezone: str, after: float) -> Iterator[int]:
     start = datetime.fromtimestamp(after, ZoneInfo(timezone))
-    for moment in CronSim(_NICKNAMES.get(schedule.strip(), schedule), start):
+    moments = CronSim(_expression(schedule), start)
+    slots = (int(moment.timestamp()) for moment in moments)
+    _, minute, hour, *_ = fields(schedule)
+    if not minute.startswith("*") and not hour.startswith("*"):
+        # The library runs a fixed time once through a change of the clocks only if it is given five fields.
+        minutes = CronSim(" ".join(fields(schedule)[1:]), datetime.fromtimestamp(after - 60, start.tzinfo))
+        slots = (int(moment.timestamp()) + second for moment in minutes for second in sorted(moments.seconds))
+    for slot in slots:
         # From inside a repeated hour, the library can answer with that hour's first pass.
-        if (slot := int(moment.timestamp())) > after:
+        if slot > after:
             after = slot
             yield slot

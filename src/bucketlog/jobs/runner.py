@@ -97,7 +97,7 @@ class Runner:
             return None
         if any(seat not in self._board.seats for seat in free) or not self._board.lists_skills(self._skills.hash):
             self._start(_JOINING, self._join_line)
-        wake_at = self._board.next_due_at - self._checkout.remote.time() + timing.now
+        wake_at = self._board.next_due_at - self._checkout.remote.clock.earliest() + timing.now
         for offer in offers(self._board, set(free), timing, self._env.random.random()):
             if self._has_come(offer.at, timing):
                 self._start(offer.seat, self._attempts.make, offer)
@@ -115,7 +115,7 @@ class Runner:
         checkout, now = self._checkout, self._env.now()
         replica, status = checkout.replica, checkout.local.status()
         self._board.catch_up(checkout.local, now)
-        self._board.release_due(checkout.remote.time(), now)
+        self._board.release_due(checkout.remote.clock.earliest(), now)
         poll_s, crowd = (replica.front.poll_s, replica.front.traffic.crowd) if replica.front else (1.0, 0)
         patience_s = (poll_s + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)) * replica.slowdown()
         if now - self._confirmed_at > 2 * patience_s:

@@ -1,11 +1,13 @@
 """Adds jobs to any commit. The same id is the same job, so one that the ledger holds is left alone."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, Final, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from bucketlog.errors import Conflict, InvalidInput
+from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import Stored
 from bucketlog.jobs.model import (
@@ -18,14 +20,17 @@ from bucketlog.jobs.model import (
     require_number,
 )
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.timekeeping import MARGIN_S, SETTLE_S
 from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import State
+from bucketlog.upkeep.maintenance.retention import dated_rounds
 
 T = TypeVar("T")
 
 MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
+_CLOCK_CHECK_S: Final = 1.0
 
 NewJobs = dict[str, Stored]
 
@@ -45,7 +50,7 @@ def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
 
 def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, Any]) -> str:
     """Check it, and give its id."""
-    stored, id = _new_job(submission, checkout.remote.time()), submission.get("id")
+    stored, id = _new_job(submission, checkout.remote.clock.present()), submission.get("id")
     id = f"{stored.name}-{checkout.env.random.randbytes(8).hex()}" if id is None else require_id(id)
     if not _is_same(jobs.setdefault(id, stored), stored):
         raise InvalidInput(f"Two different jobs have the id {id!r}. Give each its own.")
@@ -71,9 +76,48 @@ def adding(state: State, jobs: NewJobs) -> Request:
     return request
 
 
+async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> Request:
+    """As `adding`, with their times by the bucket's clock even if they were prepared before its first reply."""
+    request = await checkout.read(lambda view: adding(view, jobs), max_staleness_s)
+    if not request.expect or not await redate(checkout, jobs):
+        return request
+    return await checkout.read(lambda view: adding(view, jobs), None)
+
+
+async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
+    """Whether it had to change their times."""
+    if any(job.due_at for job in jobs.values()):
+        await learn_time(checkout)
+    elif jobs and not checkout.remote.clock.has_heard:
+        await checkout.sync()
+    now = round(checkout.remote.clock.present(), 3)
+    if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
+        return False
+    for id, job in jobs.items():
+        due_at = job.due_at and round(now + job.due_at - job.submitted_at, 3)
+        jobs[id] = replace(job, submitted_at=now, due_at=due_at)
+    return True
+
+
+async def learn_time(checkout: Checkout) -> None:
+    """Return once something bears the bucket's date out: this machine, a second reply and the log, or time."""
+    clock, give_up_at = checkout.remote.clock, checkout.env.now() + SETTLE_S + checkout.timeout_s
+    if not clock.has_heard:
+        await checkout.sync()
+    while (doubt_s := clock.latest() - clock.earliest()) > MARGIN_S:
+        if checkout.env.now() > give_up_at:
+            raise Unavailable("The bucket's dates keep changing, so nothing was written. Run `bucketlog doctor`.")
+        times = [time for time, _ in dated_rounds(await checkout.head())]
+        # The newest alone will not do, since a short spell of wrong dates may have gone into it.
+        older = max((time for time in times if time <= clock.time() - SETTLE_S), default=min(times))
+        if clock.is_settled or all(abs(time - clock.time()) < doubt_s / 2 for time in (older, max(times))):
+            return
+        await asyncio.sleep(_CLOCK_CHECK_S)
+
+
 async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: Callable[[Request], Awaitable[T]]) -> T:
     """Commit the request and the jobs, trying again if someone else submits one of them first."""
-    addition = await checkout.read(lambda view: adding(view, jobs), checkout.timeout_s if jobs else None)
+    addition = await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
     while True:
         try:
             return await save(ledger.joined(request, addition))

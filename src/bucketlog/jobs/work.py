@@ -56,7 +56,9 @@ async def work(
     def on_expiry(view: View, grant: Grant) -> Request | None:
         if not grant.name.startswith(JOB_LEASES):
             return None
-        return ledger.taking_back(ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.remote.time())
+        return ledger.taking_back(
+            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.remote.clock.present()
+        )
 
     await checkout.sync()
     checkout.follow()

@@ -75,6 +75,10 @@ class Timekeeper:
             return self._bucket.time() or self._env.wall_time()
         return self._env.now() + self._used_offset_s
 
+    def present(self) -> float:
+        """What jobs are dated by. Unlike `time`, it does not follow a jump that this machine contradicts."""
+        return self.earliest() if self.is_settled else self.time()
+
     def earliest(self) -> float:
         """It is no earlier than this, so what is due by then may start."""
         return min(self._candidates())

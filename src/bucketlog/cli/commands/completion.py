@@ -95,7 +95,7 @@ def _next_words(family: str) -> dict[str, str]:
     """The words that may follow, with their help."""
     start = f"{family} " if family else ""
     words = {name.removeprefix(start): command.help for name, command in COMMANDS.items() if name.startswith(start)}
-    return {word.split()[0]: "Submit and manage jobs" if " " in word else help for word, help in words.items()}
+    return {word.split()[0]: f"Manage {word.split()[0]}s" if " " in word else help for word, help in words.items()}
 
 
 def _choose() -> str:

@@ -15,7 +15,7 @@ def time_to_age_by(head: Head, clock: Timekeeper) -> float:
     if earliest < head.index.snapshots[0].position.time:
         # This machine's date is before all of the history, so the log must bear the bucket out in its place.
         # Its newest times will not do, since the same wrong dates may have gone into them.
-        return max([earliest, *(time for time, _ in _marks(head) if time <= clock.time() - PROOF_S)])
+        return max([earliest, *(time for time, _ in dated_rounds(head) if time <= clock.time() - PROOF_S)])
     return earliest
 
 
@@ -49,10 +49,10 @@ def _made_at(snapshot: SnapshotRef) -> float:
 
 def _round_at(head: Head, time: float) -> int:
     """A round that had been made by then. An upload that began later is named at or above it."""
-    return max((round for made_at, round in _marks(head) if made_at <= time), default=0)
+    return max((round for made_at, round in dated_rounds(head) if made_at <= time), default=0)
 
 
-def _marks(head: Head) -> list[tuple[float, int]]:
+def dated_rounds(head: Head) -> list[tuple[float, int]]:
     marks = [(segment.last_time, segment.last_round) for segment in head.index.segments]
     marks += [(frame.time, frame.round) for frame in head.frames]
     marks += [(snapshot.position.time, snapshot.position.round) for snapshot in head.index.snapshots]

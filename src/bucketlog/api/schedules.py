@@ -1,0 +1,96 @@
+"""The schedules that the store holds. The code behind them is loaded on first use."""
+
+from __future__ import annotations
+
+import builtins
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from bucketlog.api.base import AsyncBase, BlockingBase, blocking
+from bucketlog.errors import InvalidInput
+
+if TYPE_CHECKING:
+    from bucketlog.jobs.definitions import JobDefinition, JobFunction
+    from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
+
+
+class AsyncScheduleBook:
+    """Each job name has at most one schedule, which every runner follows."""
+
+    def __init__(self, database: AsyncBase) -> None:
+        self._database = database
+
+    async def list(self) -> builtins.list[Schedule]:
+        """In the order of their names."""
+        from bucketlog.jobs.schedule_changes import Planner
+
+        checkout = self._database._checkout
+        return await checkout.read(lambda view: Planner(checkout, view).listing(), self._database._max_staleness)
+
+    async def apply(
+        self,
+        functions: Mapping[str, JobFunction | JobDefinition] | None = None,
+        *,
+        names: Iterable[str] | None = None,
+        config: str | os.PathLike[str] | None = None,
+        prune: bool = False,
+        dry_run: bool = False,
+    ) -> builtins.list[ScheduleChange]:
+        """Give the store the schedules that `work` would find with the same `functions` and `config`.
+
+        One whose job they do not define is removed only if it is in `names`, or with `prune`.
+        """
+        from bucketlog.jobs.definitions import CONFIG_NAME, gather_definitions, read_config
+        from bucketlog.jobs.model import require_label
+        from bucketlog.jobs.schedule_changes import change
+
+        checkout = self._database._checkout
+        if isinstance(names, str):
+            raise InvalidInput(f"`names` must be a list, such as [{names!r}].")
+        chosen = None if names is None else [require_label(name, "job name") for name in names]
+        path = checkout.folder.parent / CONFIG_NAME if config is None else Path(config).absolute()
+        jobs = gather_definitions(path, functions, must_exist=config is not None) if functions else read_config(path)
+        return await change(checkout, lambda plan: plan.applying(jobs, chosen, prune), "apply schedules", dry_run)
+
+    async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
+        """Submit none of its slots until it is resumed. None if the store has no such schedule."""
+        from bucketlog.jobs.model import require_label
+        from bucketlog.jobs.schedule_changes import change
+
+        message = f"pause schedule {require_label(name, 'job name')}"
+        changes = await change(self._database._checkout, lambda plan: plan.pausing(name), message, dry_run)
+        return next(iter(changes), None)
+
+    async def resume(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
+        """Go on from now, without the slots that passed meanwhile. None if the store has no such schedule."""
+        from bucketlog.jobs.model import require_label
+        from bucketlog.jobs.schedule_changes import change
+
+        message = f"resume schedule {require_label(name, 'job name')}"
+        changes = await change(self._database._checkout, lambda plan: plan.resuming(name), message, dry_run)
+        return next(iter(changes), None)
+
+
+class AsyncSchedules(AsyncBase):
+    @property
+    def schedules(self) -> AsyncScheduleBook:
+        return AsyncScheduleBook(self)
+
+
+class ScheduleBook(BlockingBase):
+    """Each job name has at most one schedule, which every runner follows."""
+
+    list = blocking(AsyncScheduleBook.list)
+    apply = blocking(AsyncScheduleBook.apply)
+    pause = blocking(AsyncScheduleBook.pause)
+    resume = blocking(AsyncScheduleBook.resume)
+
+
+class Schedules(BlockingBase):
+    _inner: AsyncSchedules
+
+    @property
+    def schedules(self) -> ScheduleBook:
+        return ScheduleBook(self._inner.schedules, self._thread)

@@ -1,0 +1,82 @@
+"""`schedule list`, `apply`, `pause` and `resume`."""
+
+from bucketlog.api.database import AsyncDatabase
+from bucketlog.cli import text
+from bucketlog.cli.session import ABSENT, Session
+from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
+
+
+async def list_schedules(session: Session) -> None:
+    console = session.console
+    async with session.open() as db:
+        found = await db.schedules.list()
+        if console.is_json:
+            console.documents(found)
+        elif found:
+            rows = [(it.name, it.schedule, it.timezone, it.missed, it.state, _next(it), _args(it)) for it in found]
+            console.lines(text.table([("NAME", "SCHEDULE", "TIMEZONE", "MISSED", "STATE", "NEXT", "ARGS"), *rows]))
+        session.note_count(len(found), "schedule", db.position.commit, db.position.lineage)
+
+
+async def apply(session: Session) -> None:
+    args = session.args
+    async with session.open() if args.dry_run else session.open_to_write() as db:
+        changes = await db.schedules.apply(
+            names=None if args.name is None else [args.name], config=args.config, prune=args.prune, dry_run=args.dry_run
+        )
+        _report(session, changes)
+        if not changes:
+            session.console.note("No job has a schedule.")
+
+
+async def pause(session: Session) -> int:
+    async with session.open() if session.args.dry_run else session.open_to_write() as db:
+        return _report_one(session, db, await db.schedules.pause(session.args.name, dry_run=session.args.dry_run))
+
+
+async def resume(session: Session) -> int:
+    async with session.open() if session.args.dry_run else session.open_to_write() as db:
+        return _report_one(session, db, await db.schedules.resume(session.args.name, dry_run=session.args.dry_run))
+
+
+def _report_one(session: Session, db: AsyncDatabase, change: ScheduleChange | None) -> int:
+    if change is None:
+        name, at = session.args.name, db.position
+        message = f"There is no schedule {name!r} at commit {at.commit}. `bucketlog schedule list` shows them."
+        return session.console.error("Absent", message, ABSENT, name=name, commit=at.commit, lineage=at.lineage)
+    _report(session, [change])
+    return 0
+
+
+def _report(session: Session, changes: list[ScheduleChange]) -> None:
+    for change in changes:
+        session.console.done(change, f"{change.name}: {_describe(change)}")
+    if session.args.dry_run:
+        session.console.note("This was a dry run, so nothing was changed.")
+
+
+def _describe(change: ScheduleChange) -> str:
+    before, after = change.before, change.after
+    if change.action == "kept":
+        return "kept, though the file does not define this job; name it, or pass --prune, to remove it"
+    if after is None:
+        return change.action
+    terms = f" from {_terms(before)} to {_terms(after)}" if before and change.action == "changed" else ""
+    if change.action == "added":
+        terms = f" as {_terms(after)}"
+    if after.next_at is not None:
+        return f"{change.action}{terms}; next at {_next(after)}"
+    return "paused" if change.action == "paused" else f"{change.action}{terms}; it is {after.state}"
+
+
+def _terms(schedule: Schedule) -> str:
+    args = "" if schedule.args is None else f", args {_args(schedule)}"
+    return f'"{schedule.schedule}" ({schedule.timezone}, missed {schedule.missed}{args})'
+
+
+def _next(schedule: Schedule) -> str:
+    return "" if schedule.next_at is None else text.moment(schedule.next_at)
+
+
+def _args(schedule: Schedule) -> str:
+    return "" if schedule.args is None else text.to_json(schedule.args).decode()

@@ -1,0 +1,141 @@
+"""Listing, applying, pausing and resuming schedules."""
+
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from bucketlog.errors import Conflict, InvalidInput, Unavailable
+from bucketlog.jobs import cron, marks, schedules, submissions
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
+from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.copy import View
+from bucketlog.log.checkout import Checkout
+from bucketlog.protocol.documents import decode_value, require_commit_size
+
+Action = Literal["added", "changed", "removed", "paused", "resumed", "unchanged", "kept"]
+
+
+class Schedule(Struct, frozen=True):
+    """A name's schedule, as the store holds it."""
+
+    name: str
+    schedule: str
+    timezone: str
+    missed: str
+    args: Any
+    state: Literal["active", "paused"]
+    next_at: float | None  # its next slot, which is in the past if no runner has submitted it; None while paused
+
+
+class ScheduleChange(Struct, frozen=True):
+    """What a call did to one name, or would do. "kept" is for a schedule whose job the definitions lack."""
+
+    name: str
+    action: Action
+    before: Schedule | None
+    after: Schedule | None
+
+
+class _Step(Struct, frozen=True):
+    entry: Entry
+    action: Action
+    before: Standing | None
+    after: Standing | None
+
+
+class Planner:
+    """Works out changes at one position of the log."""
+
+    def __init__(self, checkout: Checkout, view: View) -> None:
+        clock = checkout.remote.clock
+        self._view = view
+        self._now, self._latest = clock.present(), clock.proven_bounds()[1]
+
+    def listing(self) -> list[Schedule]:
+        entries = (schedules.load(self._view, name) for name in schedules.stored_names(self._view))
+        return [shown for entry in entries if (shown := _show(entry.name, self._as_stored(entry)))]
+
+    def applying(self, jobs: Mapping[str, JobDefinition], names: Sequence[str] | None, prune: bool) -> list[_Step]:
+        steps = []
+        for name in sorted({*jobs, *schedules.stored_names(self._view)} if names is None else set(names)):
+            entry = schedules.load(self._view, name)
+            if name not in jobs and entry.record is None:
+                raise InvalidInput(f"No job is named {name!r}, and the store has no schedule of that name.")
+            if name in jobs and (terms := Terms.of(jobs[name])):
+                steps.append(self._setting(entry, terms))
+            elif (before := self._standing(entry)) and before.record.state != "removed":
+                if name in jobs or prune or names is not None:
+                    steps.append(_Step(entry, "removed", before, before.stopped("removed")))
+                else:
+                    steps.append(_Step(entry, "kept", before, before))
+        return steps
+
+    def pausing(self, name: str) -> list[_Step]:
+        entry = schedules.load(self._view, name)
+        if (before := self._standing(entry)) is None or before.record.state == "removed":
+            return []
+        if before.record.state == "paused":
+            return [_Step(entry, "unchanged", before, before)]
+        return [_Step(entry, "paused", before, before.stopped("paused"))]
+
+    def resuming(self, name: str) -> list[_Step]:
+        entry = schedules.load(self._view, name)
+        if (before := self._standing(entry)) is None or before.record.state == "removed":
+            return []
+        if before.record.state == "active":
+            return [_Step(entry, "unchanged", before, before)]
+        return [_Step(entry, "resumed", before, schedules.started(before.record.terms, self._now, before.last_run()))]
+
+    def _setting(self, entry: Entry, terms: Terms) -> _Step:
+        if (before := self._standing(entry)) is None:
+            return _Step(entry, "added", None, entry.standing(self._view, Record(terms), self._now, self._latest))
+        if before.record.state == "removed":
+            return _Step(entry, "added", before, before.changed(terms, self._now))
+        if terms.is_same(before.record.terms):
+            return _Step(entry, "unchanged", before, before)
+        return _Step(entry, "changed", before, before.changed(terms, self._now))
+
+    def _standing(self, entry: Entry) -> Standing | None:
+        if entry.record is None:
+            return None
+        cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)
+        return entry.standing(self._view, entry.record, self._now, self._latest)
+
+    def _as_stored(self, entry: Entry) -> Standing | None:
+        """It needs neither the time nor the zone, unless 0.1.0 has just moved the mark."""
+        if entry.record and isinstance(entry.mark, marks.Mark):
+            return Standing(entry.record, entry.mark)
+        return self._standing(entry)
+
+
+async def change(
+    checkout: Checkout, plan: Callable[[Planner], list[_Step]], message: str, dry_run: bool
+) -> list[ScheduleChange]:
+    """All in one commit, planned again if a slot is submitted first."""
+    await submissions.learn_time(checkout)
+    give_up_at = checkout.env.now() + checkout.timeout_s
+    while checkout.env.now() < give_up_at:
+        steps = await checkout.read(lambda view: plan(Planner(checkout, view)), 0)
+        savings = [step.entry.saving(step.after) for step in steps if step.after and step.after is not step.before]
+        request = schedules.together(savings, message)
+        require_commit_size(len(request.writes.keys), request.writes.size())
+        with suppress(Conflict):
+            if savings and not dry_run:
+                await checkout.commit(request, ambient_fences(checkout))
+            return [_report(step) for step in steps]
+    raise Unavailable("The schedules kept changing, so nothing was written. Try again.")
+
+
+def _report(step: _Step) -> ScheduleChange:
+    name = step.entry.name
+    return ScheduleChange(name, step.action, _show(name, step.before), _show(name, step.after))
+
+
+def _show(name: str, standing: Standing | None) -> Schedule | None:
+    if standing is None or (state := standing.record.state) == "removed":
+        return None
+    terms, next_at = standing.record.terms, None if standing.mark == marks.STOPPED else standing.mark.slot
+    return Schedule(name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at)

@@ -1,0 +1,171 @@
+"""A name's one schedule as the store holds it, and the commits that start, change and stop it. No I/O."""
+
+from collections.abc import Iterator
+from typing import Final, Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.jobs import cron, keys, ledger, marks, submissions
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.marks import Mark, OldMark
+from bucketlog.local.copy import View
+from bucketlog.log.timekeeping import MARGIN_S
+from bucketlog.protocol import records
+from bucketlog.protocol.documents import decode_value
+from bucketlog.protocol.proposals import Request
+
+# Among the marks, which every runner follows, under a byte that no name starts with.
+_RECORDS: Final = keys.MARK + b"\x01"
+_USUAL_ZONE_ERROR_S: Final = 3600  # between two releases of the zone data
+_LARGEST_ZONE_ERROR_S: Final = 3 * 3600
+
+State = Literal["active", "paused", "removed"]
+
+
+class Terms(Struct, frozen=True):
+    """All that shapes the slots."""
+
+    schedule: str
+    timezone: str
+    missed: str
+    args: msgspec.Raw
+
+    @classmethod
+    def of(cls, job: JobDefinition) -> "Terms | None":
+        if job.schedule is None:
+            return None
+        return cls(job.schedule, job.timezone, job.missed, submissions.encode_args(job.args))
+
+    @property
+    def depends_on_zone_data(self) -> bool:
+        return self.timezone != "UTC" and not cron.runs_every_hour(self.schedule)
+
+    def has_times_of(self, other: "Terms") -> bool:
+        is_same_zone_and_policy = (self.timezone, self.missed) == (other.timezone, other.missed)
+        return is_same_zone_and_policy and cron.fields(self.schedule) == cron.fields(other.schedule)
+
+    def is_same(self, other: "Terms") -> bool:
+        is_same_args = self.args == other.args or decode_value(self.args) == decode_value(other.args)
+        return is_same_args and self.has_times_of(other)
+
+
+class Record(Struct, frozen=True, omit_defaults=True):
+    """A removed one stays, so that a runner with an old file cannot bring it back."""
+
+    terms: Terms
+    state: State = "active"
+    since: int = 0  # when it last started or changed
+    first: int = 0  # its first slot after that
+    last: Mark | None = None  # the last slot before that
+
+
+class Standing(Struct, frozen=True):
+    """A schedule and how far it has got."""
+
+    record: Record
+    mark: Mark
+
+    def last_run(self) -> Mark | None:
+        if not self._has_moved():
+            return self.record.last
+        return marks.before(self.record.terms.schedule, self.record.terms.timezone, self.mark)
+
+    def moved_after(self) -> float:
+        """Whoever set the mark thought that this time had passed. If it is still to come, their clock was wrong."""
+        if not self._has_moved() or (run := self.last_run()) is None:
+            return self.record.since - MARGIN_S
+        return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
+
+    def stopped(self, state: State) -> "Standing":
+        return Standing(replace(self.record, state=state, last=self.last_run()), marks.STOPPED)
+
+    def changed(self, terms: Terms, now: float) -> "Standing":
+        if self.record.state == "paused" or (self.record.state == "active" and terms.has_times_of(self.record.terms)):
+            return Standing(replace(self.record, terms=terms), self.mark)
+        return started(terms, now, self.last_run())
+
+    def _has_moved(self) -> bool:
+        return self.record.first < self.mark.slot < marks.STOPPED.slot
+
+
+def started(terms: Terms, now: float, last: Mark | None = None) -> Standing:
+    """It owes nothing for the time before `now`."""
+    mark = marks.first_after(terms.schedule, terms.timezone, now, last)
+    return Standing(Record(terms, since=int(now), first=mark.slot, last=last), mark)
+
+
+class Entry(Struct, frozen=True):
+    """One name at one position. A store that 0.1.0 has used may have a mark with no record."""
+
+    name: str
+    record: Record | None
+    mark: Mark | OldMark | None
+    mark_version: int  # every change writes the mark, so this stands for both
+
+    @classmethod
+    def of(cls, name: str, record: records.Entry | None, mark: records.Entry | None) -> "Entry":
+        stored = ledger.decode(record[0], Record) if record else None
+        return cls(name, stored, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
+
+    def standing(self, view: View, record: Record, now: float, latest: float) -> Standing:
+        """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
+
+        `latest` is the latest that it can be, by any clock that is not disproved.
+        """
+        if self.mark is None:
+            return started(record.terms, now)
+        if isinstance(self.mark, OldMark):
+            return self._after_old_mark(view, record, self.mark, now, latest)
+        standing = Standing(record, self.mark)
+        return started(record.terms, now) if record.state == "active" and standing.moved_after() > latest else standing
+
+    def saving(self, standing: Standing) -> Request:
+        changes: dict[bytes, bytes | None] = {mark_key(self.name): standing.mark.encode()}
+        if standing.record is not self.record:
+            changes[record_key(self.name)] = ledger.encode(standing.record)
+        return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
+
+    def _after_old_mark(self, view: View, record: Record, mark: OldMark, now: float, latest: float) -> Standing:
+        terms = record.terms
+        if mark.through > latest + MARGIN_S:
+            return started(terms, now)
+        slot = _newest_slot(view, self.name, mark.through)
+        if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
+            # It came from another file, which is as a change; or from other zone data, and stood for a slot near it.
+            near = marks.mark_at(terms.timezone, slot + _USUAL_ZONE_ERROR_S * terms.depends_on_zone_data)
+            return started(terms, now, near)
+        following = cron.next_slot(terms.schedule, terms.timezone, mark.through)
+        return Standing(record, marks.mark_at(terms.timezone, following))
+
+
+def mark_key(name: str) -> bytes:
+    return keys.MARK + name.encode()
+
+
+def record_key(name: str) -> bytes:
+    return _RECORDS + name.encode()
+
+
+def load(view: View, name: str) -> Entry:
+    return Entry.of(name, view.get(record_key(name)), view.get(mark_key(name)))
+
+
+def stored_names(view: View) -> Iterator[str]:
+    return (key.removeprefix(_RECORDS).decode() for key, _, _ in view.scan(_RECORDS, records.prefix_end(_RECORDS)))
+
+
+def together(requests: list[Request], message: str) -> Request:
+    """As `ledger.joined`, in one pass for midnight's many names."""
+    writes = records.Writes(
+        [key for request in requests for key in request.writes.keys],
+        [value for request in requests for value in request.writes.values],
+    )
+    return Request(writes, expect=[each for request in requests for each in request.expect], message=message)
+
+
+def _newest_slot(view: View, name: str, through: int) -> int | None:
+    start, end = (keys.JOB + cron.slot_id(name, time).encode() for time in (0, through + 1))
+    ids = (key.removeprefix(keys.JOB).decode() for key, _, _ in view.scan(start, end, reverse=True))
+    return next((slot for id in ids if (slot := cron.slot_of(name, id)) is not None), None)

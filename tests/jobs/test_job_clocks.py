@@ -1,0 +1,138 @@
+"""Nothing that cannot be undone follows from one reading of a clock. Virtual time begins at 2027-01-15T08:00:00Z."""
+
+import asyncio
+
+import pytest
+from job_world import start_runner, until
+from msgspec.structs import replace
+
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+MONTH_S = 30 * 86_400
+
+
+async def wrong_dates(world, error_s, seconds):
+    world.bucket.clock_error_s = error_s
+    await asyncio.sleep(seconds)
+    world.bucket.clock_error_s = 0
+
+
+@pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
+@pytest.mark.parametrize(("is_new", "seconds"), [(False, 1.5), (False, 12), (False, 100), (True, 1.5), (True, 12)])
+@virtual
+async def test_wrong_dates_move_no_slot_or_delay_and_forget_no_id(starts, error_s, is_new, seconds):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        definition = starts.definition(schedule="*/2 * * * *")
+        runner = await start_runner(world, "a", definition)
+        await runner.db.jobs.submit("job", "finished")
+        await runner.db.jobs.submit("job", "tomorrow", delay=86_400)
+        await asyncio.sleep(10)
+        spell = asyncio.create_task(wrong_dates(world, error_s, seconds))
+        if is_new:
+            runner.crash()
+            runner = await start_runner(world, "a", definition)
+        await spell
+        await asyncio.sleep(250 - true_time())
+        assert not (await runner.db.jobs.submit("job", "finished")).created
+        assert starts.ids == ["finished", "job@2027-01-15T08:02:00Z", "job@2027-01-15T08:04:00Z"]
+
+
+@virtual
+async def test_a_mark_that_a_long_spell_moved_ahead_is_moved_back(starts):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        definition = starts.definition(schedule="*/2 * * * *")
+        runner = await start_runner(world, "a", definition)
+        await runner.db.jobs.submit("job", "finished")
+        await asyncio.sleep(10)
+        runner.crash()
+        world.bucket.clock_error_s = MONTH_S
+        runner = await start_runner(world, "a", definition)
+        await wrong_dates(world, MONTH_S, 60)
+        await asyncio.sleep(250 - true_time())
+        assert starts.ids[-2:] == ["job@2027-01-15T08:02:00Z", "job@2027-01-15T08:04:00Z"]
+        assert not (await runner.db.jobs.submit("job", "finished")).created
+
+
+@pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
+@virtual
+async def test_a_jump_of_the_machines_date_moves_nothing(starts, error_s):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        runner = await start_runner(world, "a", starts.definition(schedule="* * * * *"))
+        await asyncio.sleep(70)
+        runner.machine.clock.wall_error_s = error_s
+        await asyncio.sleep(60)
+        assert [job.id[-9:] for job in await runner.db.jobs.list()] == ["08:01:00Z", "08:02:00Z"]
+
+
+@pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
+@virtual
+async def test_wrong_dates_as_a_job_ends_move_neither_its_retry_nor_its_pruning(starts, error_s):
+    async def fails_once(job):
+        await starts.run(job)
+        assert job.attempt > 1
+
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        definition = starts.definition(retries=1, backoff=100)["job"]
+        runner = await start_runner(world, "a", {"job": replace(definition, function=fails_once)})
+        await runner.db.jobs.submit("job", "j", {"seconds": 50})
+        await wrong_dates(world, error_s, 60)
+        await until(lambda: len(starts) == 2)
+        await wrong_dates(world, error_s, 60)
+        await asyncio.sleep(60)
+        assert 150 <= starts[1][2] - starts[0][2] < 155
+        assert (await runner.db.jobs.show("j")).state == "done"
+
+
+@virtual
+async def test_a_cancel_under_a_wrong_date_keeps_the_id(starts):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        engineer = await world.start("engineer")
+        await engineer.db.jobs.submit("other", "j")
+        world.bucket.clock_error_s = -7 * 86_400
+        engineer = await world.start("engineer", follow=False)
+        await engineer.run(engineer.db.jobs.cancel("j"))
+        world.bucket.clock_error_s = 0
+        runner = await start_runner(world, "a", starts.definition())
+        await asyncio.sleep(30)
+        assert (await runner.db.jobs.show("j")).state == "cancelled"
+
+
+SUBMITTERS = {
+    "submit": lambda db: db.jobs.submit("job", delay=300),
+    "commit": lambda db: db.commit(put={"k": 1}, submit=[{"name": "job", "delay": 300}]),
+    "transact": lambda db: db.transact(lambda tx: tx.submit("job", delay=300)),
+}
+
+
+@pytest.mark.parametrize("submit", SUBMITTERS.values(), ids=SUBMITTERS)
+@pytest.mark.parametrize(("machine_s", "bucket_s"), [(-600, 0), (-45, 0), (MONTH_S, 0), (0, MONTH_S), (0, -600)])
+@virtual
+async def test_a_delay_depends_on_neither_the_submitters_clock_nor_a_wrong_date(
+    world, starts, submit, machine_s, bucket_s
+):
+    await start_runner(world, "a", starts.definition())
+    await world.start("engineer", follow=False)
+    world.machine("engineer").clock.wall_error_s = machine_s
+    spell = asyncio.create_task(wrong_dates(world, bucket_s, 12))
+    other = await world.start("other", follow=False)
+    await other.run(other.db.put("dated", "by the same clock"))
+    engineer, began_at = await world.start("engineer", follow=False), true_time()
+    await engineer.run(submit(engineer.db))
+    saved_at = true_time()
+    await spell
+    await until(lambda: starts, 400)
+    assert began_at + 299 <= starts[0][2] < saved_at + 303
+    assert saved_at - began_at < (15 if bucket_s else 1)
+
+
+@pytest.mark.parametrize("error_s", [600, -600])
+@virtual
+async def test_a_change_from_a_machine_with_a_wrong_clock_starts_from_now(world, starts, error_s):
+    await start_runner(world, "a", starts.definition())
+    world.machine("engineer").clock.wall_error_s = error_s
+    engineer = await world.start("engineer", follow=False)
+    await engineer.run(engineer.db.schedules.apply(starts.definition(schedule="* * * * *", missed="all")))
+    await asyncio.sleep(70)
+    assert starts.ids == ["job@2027-01-15T08:01:00Z"]

@@ -1,0 +1,50 @@
+"""Machines whose zone data disagree run each local slot once."""
+
+import random
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from bucketlog.jobs import cron, marks
+
+# Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
+RELEASES = [
+    ("America/Los_Angeles", "Etc/GMT+7"),
+    ("America/Los_Angeles", "Etc/GMT+8"),
+    ("Asia/Kolkata", "Etc/GMT-5"),
+]
+
+
+@pytest.mark.parametrize("start", ["2027-01-14T20:10Z", "2027-03-11T20:10Z", "2027-11-04T20:10Z"])
+@pytest.mark.parametrize("zones", RELEASES, ids="-".join)
+@pytest.mark.parametrize("schedule", ["0 2 * * *", "30 1 * * *", "15 30 2 * * *", "0,20 4 * * *", "0 0,6,12 * * *"])
+def test_whoever_submits_each_local_slot_comes_once(schedule, zones, start):
+    begins, choose = datetime.fromisoformat(start), random.Random(schedule).choice
+    expected = local_slots(schedule, begins.astimezone(ZoneInfo(zones[0])).replace(tzinfo=None), 12)
+    for _ in range(20):
+        mark, submitted = marks.first_after(schedule, zones[0], begins.timestamp(), None), []
+        for local in expected:
+            # A skipped time runs as its hour ends.
+            assert timedelta(0) <= local_time(mark) - local <= timedelta(hours=1) * (local.day == 14)
+            slots, mark = marks.advance(schedule, choose(zones), "all", marks.decode(mark.encode()), mark.slot)
+            submitted += slots
+        assert len(submitted) == len(expected) and submitted == sorted(set(submitted))
+
+
+def local_time(mark):
+    return datetime(1970, 1, 1) + timedelta(seconds=mark.slot + mark.utc_offset_s)
+
+
+def local_slots(schedule, after, count):
+    slots = [(after - datetime(1970, 1, 1)).total_seconds()]
+    for _ in range(count):
+        slots.append(cron.next_slot(schedule, "UTC", slots[-1]))
+    return [local_time(marks.Mark(slot, 0)) for slot in slots[1:]]
+
+
+def test_resuming_with_other_zone_data_does_not_repeat_the_slot():
+    nine = int(datetime.fromisoformat("2027-01-15T09:00Z").timestamp())
+    _, mark = marks.advance("0 2 * * *", "Etc/GMT+7", "latest", marks.mark_at("Etc/GMT+7", nine), nine)
+    last = marks.before("0 2 * * *", "America/Los_Angeles", mark)
+    assert marks.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
