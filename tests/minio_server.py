@@ -68,6 +68,36 @@ def running_minio(folder):
         process.wait()
 
 
+def site_admin(minio):
+    from minio import MinioAdmin
+    from minio.credentials import StaticProvider
+
+    keys = StaticProvider(minio.environ()["AWS_ACCESS_KEY_ID"], minio.secret_key)
+    return MinioAdmin(endpoint=minio.endpoint.removeprefix("http://"), credentials=keys, secure=False)
+
+
+def replicate(first, second):
+    """Makes two sites that replicate to each other. The second must be empty."""
+    from minio.datatypes import PeerSite
+
+    s3_client(second.environ()).delete_bucket(Bucket=second.bucket)
+    site_admin(first).add_site_replication(
+        [
+            PeerSite(name, site.endpoint, site.environ()["AWS_ACCESS_KEY_ID"], site.secret_key)
+            for name, site in [("first", first), ("second", second)]
+        ]
+    )
+
+
+def end_replication(site):
+    """The SDK's own call for this encrypts a body that the server expects plain."""
+    from minio.minioadmin import _COMMAND
+
+    site_admin(site)._url_open(
+        method="PUT", command=_COMMAND.SITE_REPLICATION_REMOVE, query_params={"api-version": "1"}, body=b'{"all":true}'
+    )
+
+
 def create_bucket_when_up(minio, process, log):
     client = s3_client(minio.environ())
     deadline = time.monotonic() + START_TIMEOUT_S

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.replication import REPLICATED
 from bucketlog.bucket.replies import BAD_KEY_CODES, WRONG_REGION_CODES
 from bucketlog.bucket.retry import Patience
 from bucketlog.bucket.s3 import S3Bucket
@@ -33,6 +34,7 @@ _CAUSES = {
         "The server's TLS certificate was rejected",
         "Check AWS_ENDPOINT_URL. If a private authority signed it, set AWS_CA_BUNDLE to that authority's PEM file.",
     ),
+    REPLICATED: ("replication", "Saved writes could be lost", "Keep the store in a bucket at one site."),
     "NoSuchBucket": ("bucket", "The server has no such bucket", "Check the URL, or create the bucket."),
     "InvalidBucketName": ("bucket", "The server rejects the bucket's name", "Check the URL."),
     **dict.fromkeys(WRONG_REGION_CODES, ("region", "The region is wrong", "Set AWS_REGION to the bucket's region.")),

@@ -7,6 +7,7 @@ import asyncio
 from typing import TypeVar
 
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
+from bucketlog.bucket.replication import REPLICATED
 from bucketlog.bucket.retry import Patience
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
@@ -87,6 +88,8 @@ class _Probe:
 
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
+        if isinstance(found, Unknown) and found.code == REPLICATED:
+            raise JoinRefused(f"Saved writes could be lost in {self._bucket.url}: {found.detail}.")
         if isinstance(found, Unknown) or (isinstance(found, Fetched) and (found.body in sent or found == old)):
             return found
         return Unknown(Hint.FAILED, "a read returned bytes that were never written")

@@ -18,6 +18,7 @@ from bucketlog.bucket.credentials import Credentials, CredentialSource
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
 from bucketlog.bucket.pool import Pool
+from bucketlog.bucket.replication import ReplicationGuard
 from bucketlog.bucket.settings import (
     DEFAULT_REGION,
     Settings,
@@ -51,6 +52,7 @@ class S3Bucket:
         self._env = env
         self._environ = dict(os.environ if environ is None else environ)
         endpoint_variable(self._environ)
+        self._replication = ReplicationGuard(self._environ)
         self._clock = BucketClock()
         self._credentials = CredentialSource(self._environ, env, self._signing_time)
         self._pool: Pool | None = None
@@ -69,9 +71,12 @@ class S3Bucket:
             return Unknown(Hint.UNSENT, "a range cannot be negative")
         if start or length is not None:
             headers["range"] = f"bytes={start}-{'' if length is None else start + max(length, 1) - 1}"
-        return await self._request(
-            "GET", key, {}, headers, b"", timeout_s, lambda reply: replies.read_get(reply, unless_etag, start, length)
-        )
+
+        def read(reply: Reply) -> Fetched | NotModified | Unknown:
+            refusal = self._replication.refusal(key, reply)
+            return replies.read_get(reply, unless_etag, start, length) if refusal is None else refusal
+
+        return await self._request("GET", key, {}, headers, b"", timeout_s, read)
 
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
         if replaces != CREATE and not replies.ETAG.fullmatch(replaces):
