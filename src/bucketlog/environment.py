@@ -9,9 +9,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from bucketlog import host
+from bucketlog.errors import InvalidInput
 from bucketlog.tuning import Tuning
 
 T = TypeVar("T")
+
+_MAX_AUTHOR_BYTES = 512  # every commit carries it to every checkout
 
 
 class Environment:
@@ -35,7 +38,12 @@ class Environment:
         """Who the log says made this process's commits."""
         user = os.environ.get("USER") or f"uid{os.getuid()}"
         author = os.environ.get("BUCKETLOG_AUTHOR") or f"{user}@{os.uname().nodename}"
-        return author.encode(errors="replace").decode()
+        if len(encoded := author.encode(errors="replace")) > _MAX_AUTHOR_BYTES:
+            raise InvalidInput(
+                f"The author's name has {len(encoded):,} bytes; the limit is {_MAX_AUTHOR_BYTES}. "
+                "Set BUCKETLOG_AUTHOR to a shorter one."
+            )
+        return encoded.decode()
 
     def process_id(self) -> int:
         return os.getpid()

@@ -149,6 +149,7 @@ def _remote(url: str, options: Connection) -> Remote:
         raise TypeError(f"unexpected keyword argument {name!r}")
     require_positive(timeout := options.get("timeout", DEFAULT_TIMEOUT_S), "timeout")
     env = options.get("environment") or Environment()
+    env.author()  # a bad one is refused before anything is written
     return Remote(options.get("bucket") or S3Bucket(url, env), env, timeout)
 
 

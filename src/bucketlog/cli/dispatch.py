@@ -10,6 +10,7 @@ from bucketlog.cli.interruption import run_until_interrupted
 from bucketlog.cli.parsing import Answered, parse
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error
+from bucketlog.log.doubts import write_ids
 
 
 def run(words: list[str]) -> int:
@@ -24,6 +25,11 @@ def run(words: list[str]) -> int:
         return console.error(kind.__name__, str(error), error.exit_code, **_details(error))
     except OSError as error:
         return console.error("Error", f"{error}.", 1)
+    except MemoryError as error:
+        error.__traceback__ = None  # it holds the memory that the message needs
+        advice = "Allow it more, or split the work. `bucketlog import` writes any number of records in one commit."
+        words = ["The command ran out of memory.", *getattr(error, "__notes__", ()), advice]
+        return console.error("Error", " ".join(words), 1, ids=write_ids(error))
     except Exception:
         import traceback
 

@@ -211,7 +211,7 @@ _WORK = [
         "jobs.wait",
         "Wait until a job has ended; exit 0 only if it is done",
         _JOB_ID,
-        Option("-w --wait SECONDS", "wait at most this long, instead of for ever", type=seconds),
+        Option("-w --wait SECONDS", "exit 11 if it has not ended after this long", type=seconds),
     ),
     Command("job retry", "jobs.retry", "Make a failed, lost or cancelled job pending again", _JOB_ID),
     Command("job cancel", "jobs.cancel", "End a pending or running job", _JOB_ID),

@@ -2,17 +2,21 @@
 
 import asyncio
 from argparse import Namespace
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 
 from bucketlog.api.base import checkout_of
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.opening import open_async
 from bucketlog.cli import readers, text
 from bucketlog.cli.console import Console
+from bucketlog.errors import Unavailable
 from bucketlog.log.checkout import DEFAULT_TIMEOUT_S, Checkout
 
 ABSENT = 3
+TIMED_OUT = 11
+_QUIET_WAIT_S = 3.0
+_OFFLINE_ADVICE = "With --offline, the command reads the local copy as it is."
 
 # Work that follows the result. An interruption cuts it short, and leaves the exit code as it was.
 optional = suppress(asyncio.CancelledError, KeyboardInterrupt)
@@ -38,7 +42,8 @@ class Session:
             readers.announce(checkout.folder)
             with self.console.progress("restoring") as progress:  # a checkout that is far behind restores
                 checkout.replica.catch_up.progress = None if follow else progress
-                yield db
+                with self._offering_offline(checkout):
+                    yield db
         finally:
             with optional:
                 await db.close()
@@ -50,6 +55,26 @@ class Session:
             yield db
             with optional:
                 await db.keep_up(only_if_overdue=True)
+
+    @contextmanager
+    def _offering_offline(self, checkout: Checkout) -> Iterator[None]:
+        if getattr(self.args, "offline", True) or getattr(self.args, "at", None) is not None:
+            yield
+            return
+
+        began_at = checkout.env.now()
+
+        def explain_wait() -> None:
+            if checkout.replica.confirmed_at < began_at and not checkout.remote.progress:  # not just catching up
+                self.console.note(f"Still trying the bucket{checkout.remote.reason()}. {_OFFLINE_ADVICE}")
+
+        timer = asyncio.get_running_loop().call_later(_QUIET_WAIT_S, explain_wait)
+        try:
+            yield
+        except Unavailable as error:
+            raise Unavailable(f"{error} {_OFFLINE_ADVICE}") from error
+        finally:
+            timer.cancel()
 
     def place(self, commit: int) -> str:
         return f"commit {commit}{' (offline: the bucket may have later commits)' if self.is_offline else ''}"

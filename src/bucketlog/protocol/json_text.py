@@ -14,6 +14,8 @@ import msgspec
 
 from bucketlog.protocol.numbers import ExactFloat, decode_exactly, read_fraction
 
+_MAX_RECODED_BYTES = 8 << 20  # msgspec's encoder crashes the process if it runs out of memory
+
 _to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
 _decode_roughly = msgspec.json.Decoder().decode
 
@@ -89,7 +91,8 @@ def _name_of(key: object) -> str:
 
 def _require_every_field(text: bytes, decoded: object) -> None:
     """A parser keeps the last of a repeated field. Each field has a colon, so a lost one shows in their count."""
-    if encode_decoded(decoded).count(b":") != text.count(b":") or b"\\u003a" in text or b"\\u003A" in text:
+    can_count = len(text) <= _MAX_RECODED_BYTES and b"\\u003a" not in text and b"\\u003A" not in text
+    if not can_count or encode_decoded(decoded).count(b":") != text.count(b":"):
         json.loads(text, object_pairs_hook=lambda fields: _require_distinct(name for name, _ in fields), parse_int=str)
 
 

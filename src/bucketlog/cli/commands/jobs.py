@@ -9,7 +9,7 @@ from bucketlog.api.base import checkout_of
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
-from bucketlog.cli.session import ABSENT, Session
+from bucketlog.cli.session import ABSENT, TIMED_OUT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.protocol.documents import parse_json
@@ -63,7 +63,9 @@ async def wait(session: Session) -> int:
         if (job := await db.jobs.wait(session.args.id, session.args.wait)) is None:
             return _absent(session, db)
         session.console.done(job, *_describe(job))
-
+    if not job.has_ended:
+        message = f"Job {job.id} is still {job.state} after {text.duration(session.args.wait)}."
+        return session.console.error("TimedOut", message, TIMED_OUT, id=job.id)
     return 0 if job.state == "done" else 1
 
 

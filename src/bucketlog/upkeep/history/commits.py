@@ -17,6 +17,7 @@ from bucketlog.upkeep.history import reading
 from bucketlog.upkeep.history.feed import decoded
 
 _LISTED_IMPORTS = 10_000
+_JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 
 class CommitLog:
@@ -79,9 +80,9 @@ class CommitLog:
             system = [
                 Change(show_key(key), None, value is None, number, lineage)
                 for key, value in zip(own.keys, own.values, strict=True)
-                if key >= SYSTEM
+                if key >= SYSTEM and not key.startswith(_JOB_QUEUE)
             ]
-            if users or (not self._is_filtered and (self._system or not system)):
+            if users or (not self._is_filtered and (self._system or max(own.keys, default=b"") < SYSTEM)):
                 commits.append(Commit(number, lineage, frame.time, note.author, note.message, "commit", users, system))
         return commits
 
