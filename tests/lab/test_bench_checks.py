@@ -73,6 +73,52 @@ def test_a_wrong_answer_is_caught(part, name, value, complaint):
     assert any(complaint in problem for problem in model.check(Results([run]))[1])
 
 
+def run_of(writes, final, unclaimed=None):
+    written, run = Checksum(), honest_run()
+    for record in final:
+        written.add(*record)
+    run.traces = [Trace(0, writes, ending=(14, "d"))]
+    run.audit = Audit((14, "d"), True, Checksum(9, 9), written, unclaimed or {})
+    return Results([run])
+
+
+def saved(commit, put=None, **fields):
+    return Write(0, commit, put or {}, outcome=Outcome.SAVED, returned=commit + 0.5, commit=commit, **fields)
+
+
+@pytest.mark.parametrize(
+    ("paid", "refused_during", "complaint"),
+    [
+        (5, (11, 13), None),  # the account was short only in the middle of the call
+        (6, (11, 13), "was saved though its bound"),
+        (5, (11, 11), "was refused though its bound"),
+        (5, (13, 14), "was refused though its bound"),
+    ],
+)
+def test_a_bound_is_judged_at_its_place_in_the_order(paid, refused_during, complaint):
+    refused = Write(0, 1, {}, {}, {"a": -3}, *refused_during, Outcome.REFUSED, at_least={"a": 0})
+    writes = [saved(11, {"a": 5}), saved(12, add={"a": -paid}, at_least={"a": 0}), saved(13, add={"a": 9}), refused]
+    problems = model.check(run_of(writes, [("a", 14 - paid, 13)]))[1]
+    assert [complaint in problem for problem in problems] == [True] * bool(complaint)
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+def test_a_deleted_prefix_takes_exactly_the_keys_written_before_it(is_acknowledged):
+    delete = saved(12, delete_prefix="p/") if is_acknowledged else Write(0, 12, {}, delete_prefix="p/")
+    writes = [saved(11, {"p/old": 1, "q": 2}), delete, saved(13, {"p/new": 3})]
+    right, unclaimed = [("q", 2, 11), ("p/new", 3, 13)], {} if is_acknowledged else {12: {"p/old": None}}
+    assert model.check(run_of(writes, right, unclaimed))[1] == []
+    for wrong in [*right, ("p/old", 1, 11)], right[:1], right[1:]:
+        assert "a fresh checkout holds" in model.check(run_of(writes, wrong, unclaimed))[1][0]
+
+
+def test_a_starved_write_is_an_infinite_wait():
+    writes = [saved(11, {"a": 1}), Write(0, 1, {"b": 2}, outcome=Outcome.UNAVAILABLE, returned=31)]
+    report = Report(run_of(writes, []), "", [])
+    report.add_waits(writes)
+    assert (report.figures["saved_p50_s"], report.figures["saved_p99_s"]) == (0.5, math.inf)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_visibility_equals_listing_every_pair(seed):
     rng = random.Random(seed)

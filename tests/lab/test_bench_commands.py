@@ -1,5 +1,6 @@
 """Each workload, small, through the command line. The figures are not judged: only the checks and the counts."""
 
+import inspect
 import json
 import os
 import re
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-import bucketlog
+import bucketlog.aio
 from bucketlog_lab.bench.workloads import WORKLOADS
 
 LAB = [sys.executable, "-m", "bucketlog_lab"]
@@ -31,6 +32,13 @@ RUNS = {
     "big-commit --by transact": "--writers 2 --seconds 1 --rate 5 --big-records 300",
     "big-commit --by import": "--writers 2 --seconds 1 --rate 5 --big-records 300",
     "transfers": "--writers 3 --seconds 1 --accounts 4",
+    "transfers --by guard": "--writers 3 --seconds 1 --accounts 4",
+    "big-commit --by del-prefix": "--writers 2 --seconds 1 --rate 2 --big-records 300",
+    "transact --adds-per-s 2": "--writers 1 --seconds 1 --think-s 0.01",
+    "writers --head-writes-per-s 20": "--writers 3 --seconds 1 --peers",
+    "lone --reopen": "--seconds 1 --peers",
+    "one-shot --unclosed": "--writers 2 --commits 2",
+    "relock": "--seconds 1",
     "guests --kind far": "--writers 2 --guests 1 --seconds 1 --gap-s 0.05",
     "guests --kind slow": "--writers 2 --guests 1 --seconds 1 --gap-s 0.05",
     "guests --kind exiting": "--writers 2 --guests 2 --seconds 1 --gap-s 0.05",
@@ -56,6 +64,8 @@ def figures(*arguments):
 @pytest.mark.parametrize("workload", RUNS)
 def test_a_small_run_passes_its_checks(workload):
     assert workload.split()[0] in WORKLOADS
+    if "guard" in workload and "at_least" not in inspect.signature(bucketlog.aio.Database.commit).parameters:
+        pytest.skip("the product has no `at_least`")
     run = figures("bench", *workload.split(), *RUNS[workload].split(), *SMALL)
     assert run["passed"] and run["reads_checked"] > 0 and sum(run["requests"].values()) > 0
     assert workload == "herd" or run.get("saved", run.get("jobs_done")) > 0

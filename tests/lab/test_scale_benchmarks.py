@@ -12,6 +12,7 @@ RUNS = [
     "join --repeats 1 --alone",
     "reads --changes 600 --gets 100",
     "snapshot --changes 600 --writers 2 --gap-s 0.02 --seconds 1",
+    "rewind --changes 600",
     "behind --hours 2 --commits 20",
     "idle-follower --seconds 1 --only-awake",
 ]

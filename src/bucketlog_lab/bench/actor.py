@@ -131,6 +131,11 @@ class Actor:
             write.commit = (await self.db.commit(put=write.put, expect=write.expect, add=write.add)).commit
         return write
 
+    async def save(self, put: Changes) -> None:
+        """For a write that the run cannot do without."""
+        while (await self.commit(put)).outcome is not Outcome.SAVED:
+            pass
+
     @contextlib.contextmanager
     def writing(self, write: Write) -> Iterator[Write]:
         """Times the block as one write, and turns the errors that a write may end with into its outcome."""
@@ -256,3 +261,7 @@ async def perform(link: Link, role: Any) -> Trace:
 
 async def open_and_follow(actor: Actor) -> None:
     await actor.open(follow=True)
+
+
+async def stay_closed(_: Actor) -> None:
+    """Nothing holds the checkout open between writes."""

@@ -3,6 +3,7 @@
 import argparse
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
@@ -36,28 +37,29 @@ async def commit_blindly(actor: Actor) -> None:
     await repeat(actor, lambda: actor.commit(actor.three_records()))
 
 
-def run(harness: BenchHarness, checkouts: int, act: Step) -> None:
-    run_trial(harness, Scenario(layout=Layout.reference(checkouts), act=act, give_up_s=harness.args.seconds + FINISH_S))
+def run(harness: BenchHarness, checkouts: int, act: Step, **scenario: Any) -> None:
+    give_up_s = harness.args.seconds + FINISH_S
+    run_trial(harness, Scenario(layout=Layout.reference(checkouts), act=act, give_up_s=give_up_s, **scenario))
 
 
-def add_rate(report: Report, writers: Sequence[int]) -> None:
-    """Counts the commits saved inside the time. The waits also cover those that ended later."""
+def add_rate(report: Report, writers: Sequence[int], writes: list[Write] | None = None) -> None:
+    """Counts the commits saved inside the time, of `writes` or of all. The waits also cover those that ended later."""
     results = report.results
-    seconds = results.options["seconds"]
+    seconds, writes = results.options["seconds"], results.writes if writes is None else writes
 
     def is_in_time(write: Write) -> bool:
         return write.outcome is Outcome.SAVED and write.returned <= results.lead.start + seconds
 
-    in_time = list(filter(is_in_time, results.writes))
+    in_time = list(filter(is_in_time, writes))
     report.add_outcomes()
-    for row, prefix, own in report.by_site("rate", results.writes):
+    for row, prefix, own in report.by_site("rate", writes):
         rate = sum(map(is_in_time, own)) / seconds
         report.add(row, f"{rate:,.1f} commits a second", **{f"{prefix}commits_per_s": rate})
     if seconds >= 2 * SLICE_S:  # a mean hides a stall
         by_slice = Counter((write.returned - results.lead.start) // SLICE_S for write in in_time)
         rates = [round(by_slice[number] / SLICE_S) for number in range(seconds // SLICE_S)]
         report.add(f"  each {SLICE_S} s", " ".join(f"{rate:,}" for rate in rates), rates=rates)
-    report.add_waits(results.writes)
+    report.add_waits(writes)
     if len(writers) > 1:
         by_writer = Counter(write.member for write in in_time)
         shares = [by_writer[writer] for writer in writers]

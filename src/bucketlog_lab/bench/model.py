@@ -22,17 +22,28 @@ class Model:
     def at(self, key: str, commit: int) -> Entry:
         history = self.history(key)
         place = bisect_right(history, commit, key=lambda entry: entry[1])
-        return history[place - 1] if place else ABSENT
+        return history[place - 1] if place and history[place - 1][0] is not None else ABSENT
 
     def history(self, key: str) -> list[Entry]:
         return self._history.get(key, [])
 
     def changes_of(self, write: Write, commit: int) -> Changes:
         sums = {key: (self.at(key, commit - 1)[0] or 0) + amount for key, amount in write.add.items()}
-        return write.put | sums
+        doomed = [key for key in self._history if key.startswith(write.delete_prefix)] if write.delete_prefix else []
+        return {key: None for key in doomed if self.at(key, commit - 1) != ABSENT} | write.put | sums
 
-    def holds(self, expect: dict[str, int], commit: int) -> bool:
-        return all(self.at(key, commit)[1] == version for key, version in expect.items())
+    def allows(self, write: Write, after: int) -> bool:
+        """Whether its preconditions and bounds would hold, were it the commit after this one."""
+        if any(self.at(key, after)[1] != version for key, version in write.expect.items()):
+            return False
+        return all(self.changes_of(write, after + 1)[key] >= least for key, least in write.at_least.items())
+
+    def turning_points(self, write: Write, first: int, last: int) -> Iterator[int]:
+        """`first`, and each later commit up to `last` that changed a key on which the write's verdict rests."""
+        yield first
+        for history in map(self.history, write.expect | write.at_least):
+            low, high = (bisect_right(history, commit, key=lambda entry: entry[1]) for commit in (first, last))
+            yield from (commit for _, commit in history[low:high])
 
     def apply(self, changes: Changes, commit: int) -> None:
         for key, value in changes.items():
@@ -41,7 +52,8 @@ class Model:
     def checksum(self) -> Checksum:
         checksum = Checksum()
         for key, history in self._history.items():
-            checksum.add(key, *history[-1])
+            if history[-1][0] is not None:
+                checksum.add(key, *history[-1])
         return checksum
 
 
@@ -84,15 +96,16 @@ def _replay(model: Model, writes: list[Write], unclaimed: dict[int, Changes]) ->
         if commit in acknowledged:
             write = acknowledged[commit]
         else:
-            candidates = in_doubt.get(frozenset(unclaimed[commit]), [])
+            put_keys = frozenset(key for key, value in unclaimed[commit].items() if value is not None)
+            candidates = in_doubt.get(put_keys, [])
             fitting = (write for write in candidates if model.changes_of(write, commit) == unclaimed[commit])
             if (found := next(fitting, None)) is None:
                 yield f"commit {commit} is no write's, or was refused, or is a repeat: {unclaimed[commit]}"
                 model.apply(unclaimed[commit], commit)
                 continue
             candidates.remove(write := found)
-        if not model.holds(write.expect, commit - 1):
-            yield f"commit {commit} was saved though its precondition {write.expect} did not hold"
+        if not model.allows(write, commit - 1):
+            yield f"commit {commit} was saved though {_conditions(write)} did not hold"
         model.apply(model.changes_of(write, commit), commit)
     for write in (write for candidates in in_doubt.values() for write in candidates):
         if write.outcome is Outcome.SAVED:
@@ -110,11 +123,14 @@ def _check_order(writes: list[Write], clock_error_s: float) -> Iterator[str]:
 
 
 def _check_refusals(model: Model, writes: list[Write]) -> Iterator[str]:
-    """Runs delete nothing, so versions only rise: what holds at both ends of a call held throughout."""
-    for write in writes:
-        ends = write.shown_before, write.shown_after
-        if write.outcome is Outcome.REFUSED and all(model.holds(write.expect, commit) for commit in ends):
-            yield f"member {write.member} was refused though {write.expect} held from {ends[0]} to {ends[1]}"
+    for write in (write for write in writes if write.outcome is Outcome.REFUSED):
+        first, last = write.shown_before, write.shown_after
+        if all(model.allows(write, commit) for commit in model.turning_points(write, first, last)):
+            yield f"member {write.member} was refused though {_conditions(write)} held from {first} to {last}"
+
+
+def _conditions(write: Write) -> str:
+    return f"its bound {write.at_least}" if write.at_least else f"its precondition {write.expect}"
 
 
 def _check_member(model: Model, trace: Trace, seed: Seed) -> Iterator[str]:

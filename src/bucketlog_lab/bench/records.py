@@ -36,6 +36,8 @@ class Write(Struct, array_like=True):
     returned: float = 0.0
     commit: int = 0  # 0 unless the product said which
     label: str = ""  # for a workload that reports kinds of writes apart
+    at_least: dict[str, int] = {}
+    delete_prefix: str | None = None
 
     @property
     def wait_s(self) -> float:

@@ -56,8 +56,15 @@ class Report:
         )
 
     def add_waits(self, writes: list[Write], label: str = "wait for saved", name: str = "saved") -> None:
-        for row, prefix, own in self.by_site(label, writes):
-            self.add_spread(row, prefix + name, [write.wait_s for write in own if write.outcome is Outcome.SAVED])
+        """A write that got no verdict counts as an infinite wait, unless the run killed its writer."""
+        killed = {trace.member for trace in self.results.traces if trace.struck == "kill"}
+        counted = [
+            write
+            for write in writes
+            if write.outcome is Outcome.SAVED or (write.outcome is not Outcome.REFUSED and write.member not in killed)
+        ]
+        for row, prefix, own in self.by_site(label, counted):
+            self.add_spread(row, prefix + name, [write.wait_s for write in own])
 
     def add_visibility(self, writes: list[Write], label: str = "call to visible", name: str = "visible") -> None:
         """By the site where a commit shows, and by the one that it came from."""
@@ -90,7 +97,7 @@ class Report:
             rate, is_all = len(ends) / seconds, len(ends) >= sum(shares[trace.member] for trace in traces)
             text = f"in {seconds:.2f} s, {rate:,.1f} a second"
             figures = {f"{prefix}all_saved_s": seconds if is_all else math.inf, f"{prefix}commits_per_s": rate}
-            self.add(row, text if is_all else f"NO: {len(ends):,} {text}; the times below omit the rest", **figures)
+            self.add(row, text if is_all else f"NO: {len(ends):,} {text}", **figures)
         return max((write.returned for write in self.results.saved), default=lead.marks["acted"].time)
 
     def add_traffic(self, first: str = "start", last: str = "end") -> None:
@@ -100,7 +107,7 @@ class Report:
             throttled, up, down = own.requests(status=503), own.bytes_in(), own.bytes_out()
             text = f"{kinds or 'none'}; {throttled:,} got 503; {up / 1e6:,.1f} MB up, {down / 1e6:,.1f} MB down"
             figures = {"requests": own.by_kind(), "throttled": throttled, "bytes_in": up, "bytes_out": down}
-            figures["dollars"] = own.dollars()
+            figures |= {"dollars": own.dollars(), "throttled_percent": 100 * throttled / max(1, own.requests())}
             self.add(row, text, **{prefix + name: figure for name, figure in figures.items()})
         if laptops := [site for site in self.layout.sites if site in LINKS]:
             rates = {

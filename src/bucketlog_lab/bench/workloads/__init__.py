@@ -14,7 +14,8 @@ WORKLOADS = {
     "counter": "200 writers add to one key",
     "transact": "writers read and rewrite one key in transactions",
     "one-shot": "a burst of `bucketlog put` commands",
-    "transfers": "200 writers move money between Zipf accounts in transactions",
+    "transfers": "200 writers move money between Zipf accounts, in transactions or under a bound",
+    "relock": "a waiter beside a holder that takes its lease again at once",
     "guests": "far, slow or exiting writers join near ones that are already busy",
     "big-commit": "a write of 200,000 records, alone and then beside 50 commits a second",
     "gathered": "one process gathers 100,000 puts",
@@ -30,6 +31,7 @@ WORKLOADS = {
     "join": "from nothing to the first read, with and without the part cache, beside Litestream",
     "reads": "local gets, a prefix scan and an export, with a million changes since the snapshot",
     "snapshot": "a snapshot after a million changes, beside other writers",
+    "rewind": "what a follower downloads after a rewind of a few commits",
     "behind": "checkouts that are an hour, a day and 14 days behind catch up",
     "idle-follower": "the memory and CPU of one `bucketlog follow`",
 }

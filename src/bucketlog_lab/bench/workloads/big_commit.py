@@ -1,6 +1,6 @@
 """One cloud checkout makes a huge write in a quiet store, and then another amid a steady stream of small commits.
 
-The small commits touch other keys, and go on until the second write has ended.
+The small commits go on until the second write has ended. They touch other keys, or new ones under a deleted prefix.
 """
 
 import argparse
@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from bucketlog import Unavailable
-from bucketlog_lab.bench import closed_loop, dataset
+from bucketlog_lab.bench import closed_loop, commands, dataset
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import Layout
@@ -29,11 +29,40 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=10, writers=32)
     parser.add_argument("--rate", type=count, default=50, help="small commits a second (%(default)s)")
     parser.add_argument("--big-records", type=count, default=200_000, help="(%(default)s)")
-    parser.add_argument("--by", choices=["commit", "transact", "import"], default="commit", help="(%(default)s)")
+    parser.add_argument(
+        "--by", choices=["commit", "transact", "import", "del-prefix"], default="commit", help="(%(default)s)"
+    )
+
+
+def prefix(actor: Actor, label: str) -> str:
+    return f"{dataset.BUSY_AREA}/{actor.run}/{label}/"
+
+
+async def prepare(actor: Actor) -> None:
+    await actor.open(follow=True)
+    if actor.index == 0 and actor.options["by"] == "del-prefix":
+        for label in "alone", "big":
+            await actor.save({f"{prefix(actor, label)}{n}": n for n in range(actor.options["big_records"])})
 
 
 async def write_big(actor: Actor, label: str) -> None:
     """Then it says so in a small commit, since the big one may have been refused."""
+    if actor.options["by"] == "del-prefix":
+        await commands.delete_prefix(actor, prefix(actor, label), label)
+    else:
+        await put_many(actor, label)
+    await actor.save({actor.key(0): label})
+
+
+async def write_small(actor: Actor) -> None:
+    if actor.options["by"] == "del-prefix":
+        value = actor.value()
+        await actor.commit({prefix(actor, "big") + value["by"]: value}, label="small")
+    else:
+        await actor.commit_typical("small")
+
+
+async def put_many(actor: Actor, label: str) -> None:
     ranks = range(dataset.ZIPF_KEYS, dataset.ZIPF_KEYS + actor.options["big_records"])
     records = {actor.key(rank): actor.value() for rank in ranks}
     lines = msgspec.json.Encoder().encode_lines([{"key": key, "value": value} for key, value in records.items()])
@@ -49,9 +78,7 @@ async def write_big(actor: Actor, label: str) -> None:
         elif actor.options["by"] == "import":
             write.commit = (await actor.db.import_file(io.BytesIO(lines), format="jsonl")).commit
         else:
-            await actor.db.transact(rewrite)
-    while (await actor.commit({actor.key(0): label})).outcome is not Outcome.SAVED:
-        pass
+            write.commit = (await actor.db.transact(rewrite)).commit or 0
 
 
 async def act(actor: Actor) -> None:
@@ -70,13 +97,18 @@ async def act(actor: Actor) -> None:
     while not await last_ended():
         await asyncio.sleep(LOOK_S)
     async with asyncio.TaskGroup() as tasks:
+        rate = actor.options["rate"] / actor.options["writers"]
+        due = actor.now() + actor.random.expovariate(rate)
         while await last_ended() != "big":
-            tasks.create_task(actor.commit_typical("small"))
-            await asyncio.sleep(actor.random.expovariate(actor.options["rate"] / actor.options["writers"]))
+            if actor.now() >= due:
+                tasks.create_task(write_small(actor))
+                due += actor.random.expovariate(rate)
+            await asyncio.sleep(min(LOOK_S, due - actor.now()))
 
 
 def measure(harness: BenchHarness) -> None:
-    run_trial(harness, Scenario(layout=Layout.reference(harness.args.writers + 1), act=act, give_up_s=GIVE_UP_S))
+    layout = Layout.reference(harness.args.writers + 1)
+    run_trial(harness, Scenario(layout=layout, prepare=prepare, act=act, give_up_s=GIVE_UP_S))
 
 
 def report(results: Results) -> Report:
@@ -91,7 +123,7 @@ def report(results: Results) -> Report:
             report.add(row, f"NOT saved: {big.outcome if big else 'not reached'}", **{f"{label}_s": math.inf})
     began = bigs["big"].called if "big" in bigs else math.inf
     small = [write for write in results.writes if write.label == "small"]
-    report.add_waits([write for write in small if write.returned < began], "small, before it", "before")
-    report.add_waits([write for write in small if write.returned >= began], "small, beside it", "beside")
+    report.add_waits([write for write in small if 0 < write.returned < began], "small, before it", "before")
+    report.add_waits([write for write in small if not 0 < write.returned < began], "small, beside it", "beside")
     report.add_costs_and_checks()
     return report

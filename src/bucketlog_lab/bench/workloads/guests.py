@@ -5,29 +5,18 @@ Neither side should suffer. A write that gets no verdict counts as an infinite w
 
 import argparse
 import asyncio
-import sys
 import time
 
-from bucketlog_lab.bench import closed_loop
+from bucketlog_lab.bench import closed_loop, commands
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import CLOUD, FAR, Layout
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report, quantile
 from bucketlog_lab.bench.trial import Scenario, run_trial
-from bucketlog_lab.bench.workloads import one_shot
 from bucketlog_lab.fleet.harness import count
 
 STALL_S, RUN_S = 0.15, 0.01  # a slow guest's loop is blocked, and free, in turn
-# A user's script that ends without `close()`.
-SCRIPT = """
-import json, sys, bucketlog
-_, _, checkout, _, key, value, _ = sys.argv
-try:
-    print(json.dumps({"commit": bucketlog.open(checkout).put(key, json.loads(value)).commit}))
-except bucketlog.Error as error:
-    sys.exit(error.exit_code)
-"""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,7 +49,7 @@ async def act(actor: Actor) -> None:
         while actor.now() < end:
             label = "guest" if is_guest else "alone" if actor.now() < guests_from else "beside"
             if is_guest and options["kind"] == "exiting":
-                await one_shot.put(actor, [sys.executable, "-c", SCRIPT], label)
+                await commands.put(actor, commands.UNCLOSED_SCRIPT, label)
             else:
                 await actor.commit(actor.three_records(), label=label)
             await asyncio.sleep(actor.random.uniform(0, 2 * options["guest_gap_s" if is_guest else "gap_s"]))

@@ -3,30 +3,40 @@
 import argparse
 import asyncio
 
+from bucketlog import aio
 from bucketlog_lab.bench import closed_loop
-from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.actor import Actor, open_and_follow, stay_closed
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
-from bucketlog_lab.bench.records import Results
+from bucketlog_lab.bench.records import Results, Write
 from bucketlog_lab.bench.report import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=20)
     parser.add_argument("--gap-s", type=float, default=0.0, help="rest between bucketlog's commits (%(default)s)")
+    parser.add_argument(
+        "--reopen", action="store_true", help="open and close the checkout for each commit, and time all"
+    )
     race.add_arguments(parser, "plain")
+
+
+async def open_and_commit(actor: Actor) -> None:
+    with actor.writing(Write(actor.index, 0.0, actor.three_records())) as write:
+        async with aio.open(actor.checkout) as db:
+            write.commit = (await db.commit(put=write.put)).commit
 
 
 async def act(actor: Actor) -> None:
     async def commit_and_rest() -> None:
-        await actor.commit(actor.three_records())
+        await (open_and_commit(actor) if actor.options["reopen"] else actor.commit(actor.three_records()))
         await asyncio.sleep(actor.options["gap_s"])
 
     await closed_loop.repeat(actor, commit_and_rest)
 
 
 def measure(harness: BenchHarness) -> None:
-    closed_loop.run(harness, 1, act)
+    closed_loop.run(harness, 1, act, prepare=stay_closed if harness.args.reopen else open_and_follow)
     race.run(harness, 1)
 
 

@@ -7,15 +7,20 @@ from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
+from bucketlog_lab.fleet.harness import count
+from bucketlog_lab.store import Fault
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=25, writers=64)
+    parser.add_argument("--head-writes-per-s", type=count, help="answer any more swaps of `head` with 503 (no limit)")
     race.add_arguments(parser, "plain", "delta", "slatedb")
 
 
 def measure(harness: BenchHarness) -> None:
-    closed_loop.run(harness, harness.args.writers, closed_loop.commit_blindly)
+    limit = harness.args.head_writes_per_s
+    faults = [Fault("rate_limit", method="PUT", prefix=f"{harness.url}/head", per_second=limit)] if limit else []
+    closed_loop.run(harness, harness.args.writers, closed_loop.commit_blindly, faults=faults)
     race.run(harness, harness.args.writers)
 
 
