@@ -3,10 +3,11 @@
 import asyncio
 import os
 import random
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from bucketlog import host
 from bucketlog.errors import InvalidInput
@@ -17,11 +18,19 @@ T = TypeVar("T")
 _MAX_AUTHOR_BYTES = 512  # every commit carries it to every checkout
 
 
+class Moment(NamedTuple):
+    """One instant by both of a machine's clocks."""
+
+    uptime: float
+    wall: float
+
+
 class Environment:
     def __init__(self, tuning: Tuning | None = None) -> None:
         self.tuning = tuning or Tuning()
         # The system's generator cannot repeat itself in a forked process or a cloned machine.
         self.random: random.Random = random.SystemRandom()
+        self.process: object = None  # tells apart the processes that a simulation runs in one
 
     def now(self) -> float:
         """Seconds since boot, counting suspend. Every deadline uses this clock."""
@@ -33,6 +42,16 @@ class Environment:
     def wall_time(self) -> float:
         """This machine's idea of the date. No promise rests on it."""
         return time.time()
+
+    def moment(self) -> Moment:
+        return Moment(self.now(), self.wall_time())
+
+    def age_s(self, moment: Moment) -> float:
+        """By whichever clock has moved further: some virtual machines stop the boot clock while their host sleeps.
+
+        It is for ending a trust early. A wait that safety rests on counts with `now` alone.
+        """
+        return max(self.now() - moment.uptime, self.wall_time() - moment.wall)
 
     def author(self) -> str:
         """Who the log says made this process's commits."""
@@ -61,5 +80,8 @@ class Environment:
         return disk.f_bavail * disk.f_frsize
 
     async def offload(self, work: Callable[[], T]) -> T:
-        """Run slow local work without holding up renewals and polls."""
+        """Run slow local work without holding up polls and writes."""
         return await asyncio.to_thread(work)
+
+    def start_thread(self, name: str, work: Callable[[], object]) -> None:
+        threading.Thread(target=work, name=name, daemon=True).start()

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, take, wait_for
@@ -45,7 +45,10 @@ async def test_a_lost_lease_fences_the_blocks_writes_and_fails_the_block():
 
         async def outside():
             await may_write.wait()
-            return await a.put("outside", 1)
+            with pytest.raises(LeaseLost):
+                await a.put("from another task", 1)
+            with a.unfenced():
+                return await a.put("outside", 1)
 
         other_task = asyncio.create_task(outside())
         with pytest.raises(LeaseLost):
@@ -157,7 +160,7 @@ async def test_a_lease_crosses_a_rewind():
         assert (await a.db.get("runs")).value == 1
 
 
-def test_the_blocking_form_fences_only_its_own_thread(url, tmp_path):
+def test_the_blocking_form_fences_every_thread_that_does_not_opt_out(url, tmp_path):
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as db:
         with db.lease("x") as lease:
@@ -168,8 +171,9 @@ def test_the_blocking_form_fences_only_its_own_thread(url, tmp_path):
                 pytest.fail("entered without the lease")
         with pytest.raises(LeaseLost), db.lease("x") as lease:
             db._thread.run(db._inner._checkout.commit(closing(lease._lease.grant)))
-            (thread := threading.Thread(target=db.put, args=("other thread", 1))).start()
-            thread.join()
+            with ThreadPoolExecutor() as pool:
+                assert isinstance(pool.submit(db.put, "n", 4).exception(), LeaseLost)
+                pool.submit(db.unfenced()(db.put), "other thread", 1).result()
             with pytest.raises(LeaseLost):
                 db.put("n", 3)
         assert [(record.key, record.value) for record in db.scan()] == [("n", 2), ("other thread", 1)]

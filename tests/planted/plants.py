@@ -77,7 +77,7 @@ def there_is_no_fence(refusal, judge, request):
 
 @plant(Deadline, "note_renewal", breaks=["two holders"], needs=["hold lock", "slow heartbeat then cut off"])
 def the_deadline_counts_from_the_reply(note_renewal, deadline, sent_at):
-    note_renewal(deadline, deadline._now())
+    note_renewal(deadline, deadline._env.moment())
 
 
 @plant(Observations, "time_left_s", breaks=["two holders"], needs=["hold lock"])

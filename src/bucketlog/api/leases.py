@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
@@ -12,7 +12,7 @@ from msgspec import Struct
 from bucketlog.api.base import AsyncBase, BlockingBase, LoopThread, blocking
 from bucketlog.api.writes import AsyncWrites, Writes
 from bucketlog.errors import InvalidInput
-from bucketlog.leases.fences import ambient_fences, fenced_by
+from bucketlog.leases.fences import fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, USER_LEASES, has_open_grants, user_lease
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.pending import Fence
@@ -72,7 +72,7 @@ class AsyncLease(_Held, AsyncWrites):
         await self._lease.lost()
 
     def _fences(self) -> Sequence[Fence]:
-        return [self._lease, *(fence for fence in super()._fences() if fence is not self._lease)]
+        return [self._lease, *(fence for fence in own_fences(self._checkout) if fence is not self._lease)]
 
 
 class Lease(_Held, Writes):
@@ -86,7 +86,7 @@ class Lease(_Held, Writes):
 class AsyncLeases(AsyncBase):
     @asynccontextmanager
     async def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> AsyncIterator[AsyncLease]:
-        """Hold the lease for a block, fencing this task's writes. `wait` is in seconds; None waits for ever.
+        """Hold the lease for a block, fencing the process's writes. `wait` is in seconds; None waits for ever.
 
         Entering raises unless the lease was acquired, and leaving raises `LeaseLost` if it was lost meanwhile.
         """
@@ -99,6 +99,13 @@ class AsyncLeases(AsyncBase):
             await lease.abandon()
             raise
         await lease.finish()
+
+    def unfenced(self) -> AbstractContextManager[None]:
+        """A block whose writes to this store are no part of the work under any lease that this process holds.
+
+        It is a plain `with`, and covers this thread or task and the tasks that it starts.
+        """
+        return fenced_by(self._checkout, None)
 
     async def leases(self) -> list[LeaseInfo]:
         """The open grants at a current commit, in order of kind and name."""
@@ -139,7 +146,7 @@ class AsyncLeases(AsyncBase):
         from bucketlog.leases.acquisition import acquire
 
         checkout = self._checkout
-        return await acquire(checkout, user_lease(name), ttl, _wait_s(wait), fences=ambient_fences(checkout))
+        return await acquire(checkout, user_lease(name), ttl, _wait_s(wait), fences=own_fences(checkout))
 
 
 class Leases(BlockingBase):
@@ -147,22 +154,32 @@ class Leases(BlockingBase):
 
     @contextmanager
     def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> Iterator[Lease]:
-        """Hold the lease for a block, fencing this thread's writes. `wait` is in seconds; None waits for ever.
+        """Hold the lease for a block, fencing the process's writes. `wait` is in seconds; None waits for ever.
 
         Entering raises unless the lease was acquired, and leaving raises `LeaseLost` if it was lost meanwhile.
         """
         checkout = self._inner._checkout
-        lease = self._thread.run(self._inner._acquire(name, ttl, wait))
+        granted: list[holder.Lease] = []  # a signal may come between the grant and this thread's hearing of it
+
+        async def acquire() -> holder.Lease:
+            granted.append(lease := await self._inner._acquire(name, ttl, wait))
+            return lease
+
         try:
+            lease = self._thread.run(acquire())
             with fenced_by(checkout, lease):
                 yield Lease(AsyncLease(checkout, lease), self._thread)
         except BaseException:
-            if self._inner._open_checkout:
-                self._thread.run(lease.abandon())
+            if granted and self._inner._open_checkout:
+                self._thread.run(granted[0].abandon())
             raise
         if not self._inner._open_checkout:
             lease.check()
         self._thread.run(lease.finish())
+
+    def unfenced(self) -> AbstractContextManager[None]:
+        """A block whose writes to this store are no part of the work under any lease that this process holds."""
+        return self._inner.unfenced()
 
     leases = blocking(AsyncLeases.leases)
 

@@ -1,6 +1,7 @@
 """Keys to sign with: from the environment, or from botocore's chain and kept fresh."""
 
 import asyncio
+import copy
 import math
 import os
 import re
@@ -62,6 +63,12 @@ class CredentialSource:
         self._refresh_at = -math.inf if self.renewable else math.inf
         self._expires_at = math.inf
         self._lookup: asyncio.Task[None] | None = None
+
+    def twin(self, unix_time: Callable[[], float]) -> "CredentialSource":
+        """For another event loop. It starts with these keys, and refreshes them by itself."""
+        twin = copy.copy(self)
+        twin._unix_time, twin._lookup = unix_time, None
+        return twin
 
     async def get(self, timeout_s: float) -> Credentials | Unknown:
         """Waits only when there are no valid keys: a refresh runs beside the requests."""

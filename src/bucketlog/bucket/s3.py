@@ -1,6 +1,7 @@
 """`Bucket` over the S3 protocol."""
 
 import binascii
+import copy
 import hashlib
 import os
 import re
@@ -60,6 +61,13 @@ class S3Bucket:
     @cached_property
     def settings(self) -> Settings:
         return load_settings(self._environ)
+
+    def twin(self) -> "S3Bucket":
+        """For another event loop. It starts with what this one has learnt, and shares nothing that changes."""
+        twin = S3Bucket(self.url, self._env, self._environ)
+        twin._clock = copy.copy(self._clock)
+        twin._credentials = self._credentials.twin(twin._signing_time)
+        return twin
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None

@@ -1,6 +1,5 @@
 """Prometheus metrics for `follow` and `work`. A scrape reads the local copy from its own thread, and asks no bucket."""
 
-import math
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
@@ -55,12 +54,11 @@ class _Checkout(Collector):
     def _local_copy(self) -> Iterator[Metric]:
         checkout = self._checkout
         view = checkout.local.view()
-        position, confirmed_at = view.position, view.status.confirmed_at
+        position, age_s = view.position, view.status.age_s(checkout.env)
         info = GaugeMetricFamily("bucketlog_info", "The store and its lineage.", labels=["url", "lineage"])
         info.add_metric([checkout.bucket.url, position.lineage.hex()], 1)
         yield info
         yield _gauge("commit", "The commit that this checkout shows.", position.commit)
-        age_s = math.inf if confirmed_at is None else checkout.env.now() - confirmed_at
         yield _gauge("confirmation_age_seconds", "Since the bucket last confirmed the local copy.", age_s)
         yield _gauge("last_change_timestamp_seconds", "When the log last changed.", position.time)
         yield _gauge("disk_bytes", "The size of the local copy.", checkout.local.disk_bytes())

@@ -8,16 +8,17 @@ from contextlib import suppress
 from msgspec.structs import asdict
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.errors import Conflict, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases import grants
 from bucketlog.leases.deadline import Deadline
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
 from bucketlog.leases.heartbeats import Heartbeat
 from bucketlog.leases.holder import Lease
+from bucketlog.leases.keeper import keeper_of
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.settling import commit_and_settle
-from bucketlog.leases.takeover import Finding, examine
+from bucketlog.leases.takeover import Finding, examine, seems_abandoned
 from bucketlog.local.copy import View
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.pending import Fence
@@ -29,6 +30,7 @@ from bucketlog.protocol.records import show_key, version_of
 _GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat of a grant that is not open
 _LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
 _UNREADABLE_PATIENCE_S = 4.0  # for an unreadable heartbeat, once the wait is over
+_GIVING_BACK_S = 2.0
 
 
 class _Pending:
@@ -56,7 +58,7 @@ async def claim(
 ) -> Lease:
     """Like `obtain`, but a grant that lands too late to start anything is closed again, with the writes of `undo`."""
     lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
-    if lease.is_lost or lease.deadline.at - checkout.env.now() <= lease.timing.grace_s:
+    if lease.is_lost or lease.deadline.left_s <= lease.timing.grace_s:
         await lease.abandon(undo(lease.generation) if undo else None)
         raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
     return lease
@@ -77,23 +79,41 @@ async def obtain(
     The new lease may be lost already, if its grant was slow to land.
     """
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
+    keeper = keeper_of(checkout)
     while True:
-        asked_at, terms = checkout.env.now(), _new_terms(checkout, ttl_s)
-        renewal = Renewal(checkout, name, terms)
+        terms = _new_terms(checkout, ttl_s)
+        renewal = keeper.renew(name, terms)
         try:
             decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, renewal)
             break
         except Unavailable:
             if checkout.position.round < terms.last_round:  # otherwise the local copy was far behind
                 raise
-    lease = Lease(checkout, Grant(**asdict(terms), name=name, generation=decision.commit), renewal, asked_at)
+        except asyncio.CancelledError:
+            await _give_back(checkout, name, terms, extra)
+            raise
+    grant = Grant(**asdict(terms), name=name, generation=decision.commit)
+    keeper.note_granted(renewal, grant, decision.lineage)
+    lease = Lease(checkout, grant, renewal)
     try:
         if revoked:
             await Heartbeat(checkout, revoked).delete()
-    except BaseException:
+    except asyncio.CancelledError:
         renewal.stop("nobody waited for it")
+        await _give_back(checkout, name, terms, extra)
         raise
     return lease
+
+
+async def _give_back(checkout: Checkout, name: str, terms: Terms, extra: Request | None) -> None:
+    """Close a grant whose caller was interrupted, if it has landed. Otherwise it is not renewed, and expires."""
+    if extra is None:  # or it has writes that only its expiry would undo
+        with suppress(Error, TimeoutError):
+            async with asyncio.timeout(_GIVING_BACK_S):
+                await checkout.settle_doubts()
+                grant = await checkout.read(lambda view: grants.read_grant(view, name), None)
+                if grant and grant.token == terms.token:
+                    await checkout.commit(grants.closing(grant))
 
 
 def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
@@ -151,6 +171,8 @@ class _Contender:
         self._look_at = -math.inf  # when the heartbeat is next read
         self._has_met_holder = False
         self._is_unreadable = False
+        self._holder: Grant | None = None  # as the last try found it
+        self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
 
     async def acquire(self, wait_s: float) -> Lease:
         give_up_at, tries = self._env.now() + wait_s, 0
@@ -161,7 +183,7 @@ class _Contender:
             try:
                 return await self._try(must_look=is_last)
             except LeaseHeld as held:
-                if is_last:
+                if is_last and not await self._is_worth_watching():
                     raise
                 if not self._has_met_holder:
                     logger.info("waiting: %s", held)
@@ -172,7 +194,24 @@ class _Contender:
             tries += 1
             await self._pause(tries, give_up_at)
 
+    async def _is_worth_watching(self) -> bool:
+        """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
+        if (grant := self._holder) is None:
+            return False
+        seen = grant.token, self._observations.of(grant).etag
+        if self._suspected is None and await seems_abandoned(self._checkout, grant):
+            self._suspected = seen
+            logger.warning(
+                "%s seems to have stopped renewing %s; watching for up to %d s to make sure",
+                grant.holder,
+                describe(self._name),
+                math.ceil(self._observations.time_left_s(grant)),
+            )
+        return self._suspected == seen
+
     def _is_worth_retrying(self, give_up_at: float) -> bool:
+        if self._suspected and self._holder:  # one failed read must not waste the watch
+            give_up_at = max(give_up_at, self._observations.of(self._holder).since + self._holder.ttl_s)
         if self._is_unreadable:
             return self._env.now() < give_up_at + min(_UNREADABLE_PATIENCE_S, self._checkout.timeout_s)
         if give_up_at < math.inf:
@@ -185,6 +224,7 @@ class _Contender:
         while True:
             self._is_unreadable = False
             view, grant, recovery = await checkout.read(self._read, 0)
+            self._holder = grant
             if recovery:
                 await self._sit_out_recovery(view, recovery)
                 continue

@@ -1,12 +1,22 @@
 """The holder's deadline. It moves only forwards, and only while it has not passed: lost is final."""
 
+import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Final
 
+from bucketlog.environment import Environment, Moment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.grants import describe
+from bucketlog.leases.side_loop import call_on
 from bucketlog.leases.timing import Timing
 from bucketlog.log.signals import Signal
+
+GRANT_CLOSED: Final = "the log shows its grant closed"
+LOG_GONE: Final = "the bucket no longer holds the log that granted it"
+
+_PENDING: Final = Moment(math.inf, math.inf)  # no work starts while the grant is pending, so `head` sets no limit yet
 
 
 def lease_lost(name: str, reason: str) -> LeaseLost:
@@ -14,26 +24,42 @@ def lease_lost(name: str, reason: str) -> LeaseLost:
 
 
 class Deadline:
-    def __init__(self, name: str, timing: Timing, now: Callable[[], float]) -> None:
+    """Safe from any thread, except for `changed` and `ended`, which belong to the loop that made it.
+
+    It needs no lock: every value that a race can leave was confirmed by the bucket, and an end is never undone.
+    """
+
+    def __init__(self, name: str, timing: Timing, env: Environment) -> None:
         """Make it before the grant is first sent: a watcher that finds no heartbeat counts from seeing the grant."""
         self._name = name
         self._timing = timing
-        self._now = now
+        self._env = env
+        self._loop = asyncio.get_running_loop()
+        self._listeners: list[Callable[[], object]] = []
         self._ended_by: str | None = None
-        self.renewed_at = now()  # when the newest confirmed bytes were sent
-        self.seen_open_at = math.inf  # no work starts while the grant is pending, so `head` sets no limit yet
+        self.began_at = env.moment()
+        self.renewed_at = self.began_at  # when the newest confirmed bytes were sent
+        self.seen_open_at = _PENDING
         self.changed = Signal()
 
     @property
     def at(self) -> float:
-        timing = self._timing
-        return min(self.renewed_at + timing.ttl_s, self.seen_open_at + timing.head_trust_s) - timing.margin_s
+        """On the boot clock."""
+        return self._after(self.renewed_at.uptime, self.seen_open_at.uptime)
+
+    @property
+    def wall_at(self) -> float:
+        """On the wall clock, which can bring the end forward but never put it off."""
+        return self._after(self.renewed_at.wall, self.seen_open_at.wall)
+
+    @property
+    def left_s(self) -> float:
+        return -self._env.age_s(Moment(self.at, self.wall_at))
 
     @property
     def has_ended(self) -> bool:
-        """Safe from any thread."""
-        if self._ended_by is None and self._now() >= self.at:
-            is_renewed = self._now() < self.renewed_at + self._timing.ttl_s - self._timing.margin_s
+        if self._ended_by is None and self.left_s <= 0:
+            is_renewed = self._env.age_s(self.renewed_at) < self._timing.ttl_s - self._timing.margin_s
             self._ended_by = "the log could not be read in time" if is_renewed else "no renewal was confirmed in time"
         return self._ended_by is not None
 
@@ -41,24 +67,45 @@ class Deadline:
         if self.has_ended:
             raise lease_lost(self._name, str(self._ended_by))
 
-    def note_renewal(self, sent_at: float) -> None:
-        if not self.has_ended and sent_at > self.renewed_at:
+    def note_renewal(self, sent_at: Moment) -> None:
+        if not self.has_ended and sent_at.uptime > self.renewed_at.uptime:
             self.renewed_at = sent_at
-            self.changed.notify()
+            self._announce()
 
-    def note_open(self, confirmed_at: float) -> None:
+    def note_open(self, sent_at: Moment) -> None:
         """A request for `head` that was sent at that time showed the grant open."""
-        if not self.has_ended and (confirmed_at > self.seen_open_at or self.seen_open_at == math.inf):
-            before, self.seen_open_at = self.at, confirmed_at
-            if self.at != before:
-                self.changed.notify()
+        seen_at, age_s = self.seen_open_at, self._env.age_s
+        if seen_at is _PENDING:  # the `head` that took the grant is no older than the grant
+            sent_at = min(sent_at, self.began_at, key=age_s)
+        if sent_at != seen_at and not self.has_ended and (seen_at is _PENDING or age_s(sent_at) < age_s(seen_at)):
+            before, self.seen_open_at = (self.at, self.wall_at), sent_at
+            if (self.at, self.wall_at) != before:
+                self._announce()
 
     def end(self, reason: str) -> None:
         if not self.has_ended:
             self._ended_by = reason
-        self.changed.notify()
+        self._announce()
 
     async def ended(self) -> None:
         while not self.has_ended:
             # Timers do not count suspend, so none is trusted for long.
-            await self.changed.wait(min(1.0, self.at - self._now()))
+            await self.changed.wait(min(1.0, self.left_s))
+
+    @contextmanager
+    def listening(self, listener: Callable[[], object]) -> Iterator[None]:
+        """Call `listener` on whichever thread moves or ends the deadline. It must neither block nor raise."""
+        self._listeners.append(listener)
+        try:
+            yield
+        finally:
+            self._listeners.remove(listener)
+
+    def _after(self, renewed_at: float, seen_open_at: float) -> float:
+        timing = self._timing
+        return min(renewed_at + timing.ttl_s, seen_open_at + timing.head_trust_s) - timing.margin_s
+
+    def _announce(self) -> None:
+        for listener in self._listeners.copy():
+            listener()
+        call_on(self._loop, self.changed.notify)

@@ -1,10 +1,11 @@
 """A grant's heartbeat object: counted renewals by the holder, until a watcher swaps one for "revoked"."""
 
+from datetime import datetime
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.interface import Fetched, Hint, Page, Stored, Unknown
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, Page, Stored, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.leases.grants import Terms
 from bucketlog.log.checkout import Checkout
@@ -32,9 +33,10 @@ class Damaged(Struct, frozen=True):
 
 
 class Heartbeat:
-    def __init__(self, checkout: Checkout, terms: Terms) -> None:
+    def __init__(self, checkout: Checkout, terms: Terms, bucket: Bucket | None = None) -> None:
+        """`bucket` is for use on another loop than the checkout's."""
         self._checkout = checkout
-        self._bucket = checkout.bucket
+        self._bucket = bucket or checkout.bucket
         self._token = terms.token.encode()
         self.key = terms.heartbeat
 
@@ -64,6 +66,16 @@ class Heartbeat:
             return Damaged(reply.etag)
         state = payload.removeprefix(self._token)
         return Revoked() if state == _REVOKED else Renewed(reply.etag, int.from_bytes(state))
+
+    async def written_at(self, if_absent: float) -> float | None:
+        """By the bucket's clock, and from a listing, so only ever a hint. None if there is none to be had."""
+        page = await self._bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
+        if isinstance(page, Unknown):
+            return None
+        try:
+            return datetime.fromisoformat(page.entries[0].modified).timestamp() if page.entries else if_absent
+        except ValueError:
+            return None
 
     async def delete(self) -> None:
         """Only once the grant is closed or refused. What one try leaves behind, a sweeper deletes."""

@@ -1,33 +1,30 @@
 """A lease that this process holds."""
 
 import asyncio
-import math
-from contextlib import suppress
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.leases.deadline import lease_lost
+from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.leases.deadline import GRANT_CLOSED, lease_lost
+from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, describe
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.settling import commit_and_settle
-from bucketlog.log.checkout import Checkout
+from bucketlog.log.checkout import Checkout, writes_under_way
 from bucketlog.log.remote import logger
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 
 RELEASED = "it was released"
-_CLOSED = "the log shows its grant closed"
+_BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
 
 
 class Lease:
     """A `Fence`. End it with `release`, `finish` or `abandon`."""
 
-    def __init__(self, checkout: Checkout, grant: Grant, renewal: Renewal, asked_at: float) -> None:
-        """`asked_at` is before the grant was sent, so the `head` that took it is no older."""
+    def __init__(self, checkout: Checkout, grant: Grant, renewal: Renewal) -> None:
         self._checkout = checkout
         self._renewal = renewal
-        self._is_closing = False
         self._is_closed = False
         self.grant = grant
         self.name = grant.name
@@ -36,10 +33,6 @@ class Lease:
         self.ttl_s = grant.ttl_s
         self.timing = renewal.timing
         self.deadline = renewal.deadline
-        self._look_at_log()
-        if self.deadline.seen_open_at == math.inf:
-            self.deadline.note_open(asked_at)
-        self._watching = checkout.in_background(self._watch_log())
 
     @property
     def is_lost(self) -> bool:
@@ -62,7 +55,8 @@ class Lease:
         A `Conflict` of `extra` leaves the lease held.
         """
         request, failures = closing(self.grant, extra), 0
-        self._is_closing = True  # the grant may now close by our own commit, so only its decision tells of a loss
+        await self.wait_for_borrowers(self._checkout.timeout_s)
+        self._renewal.is_closing = True
         try:
             while True:
                 try:
@@ -72,10 +66,10 @@ class Lease:
                     failures += 1
                     await asyncio.sleep(backoff_s(self._checkout.env, failures))
                 except (LeaseLost, OutcomeUnknown):
-                    self._renewal.stop(_CLOSED)
+                    self._renewal.stop(GRANT_CLOSED)
                     raise
         finally:
-            self._is_closing = False
+            self._renewal.is_closing = False
         await self._note_closed()
         return decision
 
@@ -105,14 +99,21 @@ class Lease:
             return False
         return True
 
+    async def wait_for_borrowers(self, timeout_s: float) -> None:
+        """Closing the grant would refuse them, though most have nothing to do with it."""
+        writes, give_up_at = borrowers(self._checkout, self.key), self._checkout.env.now() + timeout_s
+        while writes & writes_under_way.copy().keys() and not self.is_lost and self._checkout.env.now() < give_up_at:
+            await asyncio.sleep(_BORROWERS_LOOK_S)
+
     async def _note_closed(self) -> None:
         self._is_closed = True
-        self._watching.cancel()
         await self._renewal.discard(RELEASED)
 
     async def _close(self, extra: Request | None, timeout_s: float) -> None:
-        self._renewal.stop(RELEASED)
-        self._watching.cancel()
+        try:
+            await self.wait_for_borrowers(timeout_s)
+        finally:
+            self._renewal.stop(RELEASED)
         while True:
             try:
                 await self._checkout.commit(closing(self.grant, extra), timeout_s=timeout_s)
@@ -122,43 +123,5 @@ class Lease:
                     raise
             except LeaseLost:
                 await self._note_closed()
-                raise lease_lost(self.name, _CLOSED) from None
+                raise lease_lost(self.name, GRANT_CLOSED) from None
         await self._note_closed()
-
-    async def _watch_log(self) -> None:
-        """Renewals alone prove nothing after a `recover`, which may never have heard of this grant."""
-        env, replica, failures = self._checkout.env, self._checkout.replica, 0
-        while not self.is_lost:
-            wait_s = self.deadline.seen_open_at + self.timing.head_check_s - env.now()
-            if wait_s > 0.001:
-                failures = 0
-                await replica.changed.wait(wait_s)
-            else:
-                if failures:
-                    await asyncio.sleep(backoff_s(env, failures, longest_s=2 * self.timing.longest_retry_s))
-                failures += 1
-                with suppress(Error):
-                    await self._poll()
-            self._look_at_log()
-
-    async def _poll(self) -> None:
-        try:
-            await self._checkout.replica.poll()
-        except Diverged:
-            self._renewal.stop("the bucket no longer holds the log that granted it")
-
-    def _look_at_log(self) -> None:
-        if isinstance(self._checkout.follower.error, Diverged):
-            self._renewal.stop("the bucket no longer holds the log that granted it")
-        try:
-            view = self._checkout.local.view()
-            is_open = self.grant.is_held(view)
-        except Corrupt as error:
-            self._checkout.note_damage(error)
-            return
-        except Error:  # the deadline stays where it is
-            return
-        if is_open and view.status.confirmed_at is not None:
-            self.deadline.note_open(view.status.confirmed_at)
-        elif not is_open and view.position.commit >= self.generation and not self._is_closing:
-            self._renewal.stop(_CLOSED)

@@ -4,37 +4,43 @@ import asyncio
 
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.environment import Moment
 from bucketlog.leases.deadline import Deadline
 from bucketlog.leases.grants import Terms
 from bucketlog.leases.heartbeats import Heartbeat, Renewed, Revoked
+from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.timing import Timing
 from bucketlog.log.checkout import Checkout
 
 
 class Renewal:
-    """Each try has its own counter and is sent once, so the bytes in the bucket tell which send to count from."""
+    """Each try has its own counter and is sent once, so the bytes in the bucket tell which send to count from.
 
-    def __init__(self, checkout: Checkout, name: str, terms: Terms) -> None:
-        self._checkout = checkout
+    The tries run on the side loop. Everything public is called on the checkout's.
+    """
+
+    def __init__(self, checkout: Checkout, side: SideLoop, name: str, terms: Terms) -> None:
         self._env = checkout.env
-        self._heartbeat = Heartbeat(checkout, terms)
+        self._side = side
+        self._heartbeat = Heartbeat(checkout, terms, side.bucket)
+        self._delete = Heartbeat(checkout, terms).delete
         self.timing = Timing(terms.ttl_s, self._env.tuning.max_ttl_s)
-        self.deadline = Deadline(name, self.timing, self._env.now)
+        self.deadline = Deadline(name, self.timing, self._env)
+        self.is_closing = False  # the holder's own commit may close the grant, so only its decision tells of a loss
         self._etag = CREATE
         self._last_counter = 0
-        self._unconfirmed: dict[int, float] = {}  # when each counter was sent
-        self._task = checkout.in_background(self._run())
-        self._task.add_done_callback(lambda _: self.deadline.end("its checkout was closed"))
+        self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
+        side.start(self._run)
 
     def stop(self, reason: str) -> None:
         self.deadline.end(reason)
-        self._task.cancel()
+        self._side.cancel(self._run)
 
     async def discard(self, reason: str) -> None:
         """Stop, and delete the heartbeat. Only for a grant that the log shows closed or refused."""
         self.stop(reason)
         if self._last_counter:
-            await self._heartbeat.delete()
+            await self._delete()
 
     async def _run(self) -> None:
         deadline, timing = self.deadline, self.timing
@@ -42,9 +48,9 @@ class Renewal:
         try:
             while not deadline.has_ended:
                 # Grants made together, as at midnight, drift apart.
-                due_at = deadline.renewed_at + timing.renewal_s * self._env.random.uniform(0.9, 1.0)
-                while (wait_s := due_at - self._env.now()) > 0.001:
-                    await asyncio.sleep(min(1.0, wait_s))
+                due_s = timing.renewal_s * self._env.random.uniform(0.9, 1.0)
+                while (wait_s := due_s - self._env.age_s(deadline.renewed_at)) > 0.001:
+                    await self._side.overslept.wait(wait_s)
                 renewed_at, failures = deadline.renewed_at, 0
                 while deadline.renewed_at == renewed_at and not deadline.has_ended:
                     tries = [task for task in tries if not task.done()]
@@ -62,12 +68,12 @@ class Renewal:
             return
         counter = self._last_counter = self._last_counter + 1
         timeout_s = min(10.0, self.timing.ttl_s / 2)
-        self._unconfirmed[counter] = self._env.now()
+        self._unconfirmed[counter] = self._env.moment()
         reply = await self._heartbeat.renew(counter, self._etag, timeout_s)
         if isinstance(reply, Stored):
             self._confirm(counter, reply.etag)
             return
-        self._checkout.remote.note_failure("renew a lease", reply)
+        self._side.note_failure("renew a lease", reply)
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
             match await self._heartbeat.read(timeout_s):
                 case Renewed(etag, found_counter):

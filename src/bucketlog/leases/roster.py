@@ -45,6 +45,7 @@ class Roster:
         self._place: float | None = None  # in line; None while seated or asking for a seat
         self._failures = 0
         self.is_seated = False
+        self.was_failing = False  # just before its last check
         self.first_check_s = self._rank * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
 
     @property
@@ -56,6 +57,7 @@ class Roster:
 
     async def check(self) -> float:
         """Take, keep or give up a seat. Returns the seconds until the next check."""
+        self.was_failing = self._failures > 1
         self._failures = 0 if await self._update() else self._failures + 1
         if self._failures and self._place is None:  # so that failures never quicken the checks of those in line
             longest_s = _REFRESH_S if self.is_seated else _VACANT_AFTER_S * 4
@@ -63,15 +65,34 @@ class Roster:
         usual_s = _REFRESH_S if self._place is None else min(_LONGEST_CHECK_S, self._place * _CHECK_S_PER_PLACE)
         return usual_s * self._env.random.uniform(0.8, 1.2)
 
+    async def rewrite(self) -> None:
+        """Write the seats back as they are, to see that writes work. Raises `Unavailable` if they keep failing."""
+        remote = self._checkout.remote
+        seats, etag = await remote.persist("read the watchers' seats", self._read)
+
+        async def write() -> Stored | Unknown | None:
+            reply = await self._write(seats, etag)
+            return None if isinstance(reply, Unknown) and reply.hint is Hint.RACED else reply  # another's write worked
+
+        await remote.persist("write the watchers' seats", write)
+
+    async def _read(self) -> tuple[list[_Seat], str] | Unknown:
+        reply = await self._checkout.bucket.get(ROSTER, timeout_s=REQUEST_TIMEOUT_S)
+        if isinstance(reply, Fetched):
+            return self._decode(reply.body), reply.etag
+        if not isinstance(reply, Unknown):
+            return Unknown(Hint.FAILED, "a 304 that was not asked for")
+        return ([], CREATE) if reply.hint in (Hint.MISSING, Hint.DENIED) else reply
+
+    async def _write(self, seats: list[_Seat], etag: str) -> Stored | Unknown:
+        body = wrap(Kind.CENSUS, self._checkout.store_id, NO_LINEAGE, pack(_Seats(seats)))
+        return await self._checkout.bucket.put(ROSTER, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
+
     async def _update(self) -> bool:
         checkout = self._checkout
-        reply = await checkout.bucket.get(ROSTER, timeout_s=REQUEST_TIMEOUT_S)
-        if isinstance(reply, Fetched):
-            seats, etag = self._decode(reply.body), reply.etag
-        elif isinstance(reply, Unknown) and reply.hint in (Hint.MISSING, Hint.DENIED):
-            seats, etag = [], CREATE
-        else:
+        if isinstance(found := await self._read(), Unknown):
             return False
+        seats, etag = found
         now = checkout.remote.time()
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
         seats = sorted([*others, _Seat(self._rank, now)], key=lambda seat: seat.rank)[:SEATS]
@@ -79,8 +100,7 @@ class Roster:
             self.is_seated, self._place = False, SEATS * self._rank / max(seats[-1].rank, 1e-9)
             return True
         self._place = None
-        body = wrap(Kind.CENSUS, checkout.store_id, NO_LINEAGE, pack(_Seats(seats)))
-        if not isinstance(await checkout.bucket.put(ROSTER, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S), Stored):
+        if not isinstance(await self._write(seats, etag), Stored):
             return False
         self.is_seated = True
         return True

@@ -1,8 +1,10 @@
 """A commit that a lease's state depends on, followed to its end."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
-from bucketlog.errors import Conflict, OutcomeUnknown
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.errors import Conflict, HistoryGone, OutcomeUnknown
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.pending import Fence
 from bucketlog.protocol.frames import Decision, Verdict
@@ -31,10 +33,10 @@ async def commit_and_settle(
 
 async def _settle(checkout: Checkout, unknown: OutcomeUnknown, keep_asking: Callable[[], bool]) -> Decision | None:
     while keep_asking():
-        asked_at = checkout.env.now()
         try:
             return await checkout.outcome(bytes.fromhex(unknown.id))
         except OutcomeUnknown:
-            if checkout.env.now() - asked_at < checkout.timeout_s / 2:  # the history is gone, and waiting won't help
-                break
+            await asyncio.sleep(backoff_s(checkout.env, 1))
+        except HistoryGone:
+            break
     raise unknown

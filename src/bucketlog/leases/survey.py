@@ -35,5 +35,4 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
 
 def _was_confirmed_lately(checkout: Checkout, view: View) -> bool:
     """An older copy may be from before a `recover` and ahead in rounds: it would take the new grants for dead."""
-    confirmed_at = view.status.confirmed_at
-    return confirmed_at is not None and checkout.env.now() - confirmed_at < checkout.env.tuning.max_ttl_s
+    return view.status.age_s(checkout.env) < checkout.env.tuning.max_ttl_s

@@ -9,6 +9,7 @@ from bucketlog.errors import Conflict, Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.grants import RECOVERY, Grant
 from bucketlog.leases.observations import Observations
+from bucketlog.leases.reprieve import Reprieve
 from bucketlog.leases.roster import Roster
 from bucketlog.leases.survey import survey
 from bucketlog.leases.takeover import Finding, examine, revoke
@@ -51,6 +52,7 @@ class Sweeper:
         self._closed: list[str] = []  # heartbeats to delete
         self._work_at = -1, False  # a commit, and whether there is anything to watch at it
         self._watching: asyncio.Task[None] | None = None
+        self._deleting: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
@@ -68,7 +70,7 @@ class Sweeper:
                 else:
                     check_in_s = await self._roster.check()
         finally:
-            await stop(self._watching, *self._expiring.values())
+            await stop(self._watching, self._deleting, *self._expiring.values())
 
     @property
     def is_seated(self) -> bool:
@@ -86,57 +88,65 @@ class Sweeper:
             return False
 
     async def _watch(self) -> None:
-        while (sweep_s := self._roster.sweep_s) and self._has_work():
-            began_at, wait_s = self._checkout.env.now(), sweep_s
-            try:
-                wait_s = await self._sweep()
-            except Error as error:
-                logger.debug("could not sweep leases: %s", error)
-            wait_s = min(wait_s, began_at + sweep_s - self._checkout.env.now())
-            await asyncio.sleep(max(_SHORTEST_SWEEP_S, wait_s + 0.001))
-        if self._expiring:
-            await asyncio.wait(self._expiring.values())
-        with suppress(Error):
+        reprieve = Reprieve(self._checkout, self._observations, self._roster)
+        noticing = asyncio.create_task(reprieve.notice_pauses())
+        try:
+            while (sweep_s := self._roster.sweep_s) and self._has_work():
+                began_at, wait_s = self._checkout.env.now(), sweep_s
+                try:
+                    wait_s = await self._sweep(reprieve)
+                except Error as error:
+                    logger.debug("could not sweep leases: %s", error)
+                wait_s = min(wait_s, began_at + sweep_s - self._checkout.env.now())
+                await asyncio.sleep(max(_SHORTEST_SWEEP_S, wait_s + 0.001))
+            if self._expiring:
+                await asyncio.wait(self._expiring.values())
             await self._delete([])
+        finally:
+            await stop(noticing)
 
-    async def _sweep(self) -> float:
-        """Returns the seconds until the next grant could expire."""
+    async def _sweep(self, reprieve: Reprieve) -> float:
+        """Returns the seconds until the next grant could expire, or fall overdue."""
         observations = self._observations
-        found = await survey(self._checkout, observations)
+        with reprieve.timing():
+            found = await survey(self._checkout, observations)
         observations.forget_closed(found.view)
-        for grant in found.seem_revoked:
-            self._begin_expiry(grant, seems_revoked=True)
-        wait_s = math.inf
+        await reprieve.test(found.grants)
+        revoked, waits_s = {grant.token for grant in found.seem_revoked}, [math.inf]
         for grant in found.grants:
-            if (left_s := observations.time_left_s(grant)) > 0:
-                wait_s = min(wait_s, left_s)
-            else:
-                self._begin_expiry(grant, seems_revoked=False)
+            if (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
+                self._begin_expiry(grant, grant.token in revoked, reprieve)
+            waits_s += left_s, reprieve.overdue_in_s(grant)
         if (recovery := version_of(found.view, RECOVERY)) and observations.recovery_left_s(recovery) <= 0:
             await self._checkout.commit(grants.ending_recovery(recovery))
-        await self._delete(found.dead)
-        return wait_s
+        if (found.dead or self._closed) and (self._deleting is None or self._deleting.done()):
+            self._deleting = asyncio.create_task(self._delete(found.dead))  # sweeps must go on while writes fail
+        return min(wait_s for wait_s in waits_s if wait_s > 0)
+
+    def _left_s(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> float:
+        return max(0 if seems_revoked else self._observations.time_left_s(grant), reprieve.left_s(grant, seems_revoked))
 
     async def _delete(self, dead: list[str]) -> None:
         closed, self._closed = self._closed, []
-        await self._checkout.remote.delete(list(dict.fromkeys(closed + dead)))
+        with suppress(Error):  # a later survey finds them again
+            await self._checkout.remote.delete(list(dict.fromkeys(closed + dead)))
 
-    def _begin_expiry(self, grant: Grant, seems_revoked: bool) -> None:
+    def _begin_expiry(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
         if grant.token not in self._expiring:
-            task = self._expiring[grant.token] = asyncio.create_task(self._expire(grant, seems_revoked))
+            task = self._expiring[grant.token] = asyncio.create_task(self._expire(grant, seems_revoked, reprieve))
             task.add_done_callback(lambda _: self._expiring.pop(grant.token))
 
-    async def _expire(self, grant: Grant, seems_revoked: bool) -> None:
+    async def _expire(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
         """What fails here is tried again after the next sweep."""
         checkout = self._checkout
         try:
             # Watchers that start at the same moment, as after an outage, each take the grants in another order.
             await asyncio.sleep(checkout.env.random.uniform(0, 0.05))
             async with self._revocations:
-                if not await checkout.read(grant.is_open, None):
+                if not await checkout.read(grant.is_open, None) or reprieve.left_s(grant, seems_revoked) > 0:
                     return
                 finding = await (examine if seems_revoked else revoke)(checkout, grant, self._observations)
-            if finding is Finding.REVOKED:
+            if finding is Finding.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
                 await self._close(grant)
         except Error as error:
             logger.debug("could not expire %s: %s", grants.describe(grant.name), error)

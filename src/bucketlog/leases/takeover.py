@@ -41,6 +41,15 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
     return Finding.UNKNOWN
 
 
+async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
+    """Whether the bucket's clock says that a TTL has passed with no renewal. It is a reason to watch, and no more."""
+    stale_before = checkout.remote.time() - grant.ttl_s
+    if grant.granted_at >= stale_before:
+        return False
+    written_at = await Heartbeat(checkout, grant).written_at(if_absent=grant.granted_at)
+    return written_at is not None and written_at < stale_before
+
+
 async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Finding, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
     match await Heartbeat(checkout, grant).read():

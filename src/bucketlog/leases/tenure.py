@@ -1,8 +1,12 @@
 """The leases under which one piece of work runs, one after another."""
 
+import asyncio
+
 from bucketlog.leases.deadline import lease_lost
 from bucketlog.leases.holder import Lease
 from bucketlog.log.signals import Signal
+
+_SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
 
 
 class Tenure:
@@ -46,5 +50,5 @@ class Tenure:
 
     async def goes_on_after(self, generation: int) -> bool:
         while self.is_suspended:
-            await self.changed.wait()
+            await asyncio.sleep(_SUSPENDED_LOOK_S)
         return not self.has_ended and self.generation != generation

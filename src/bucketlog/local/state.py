@@ -1,8 +1,11 @@
 """What a local copy says about itself. Each change replaces the whole of it, in one step."""
 
+import math
+
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.environment import Environment, Moment
 from bucketlog.protocol.position import Position
 
 
@@ -20,6 +23,12 @@ class Status(Struct, frozen=True):
     etag: str  # empty unless `head` had this ETag at this position
     confirmed_at: float | None  # the copy holds all that was saved before then; None unless stamped in this boot
     confirmed_wall: float = 0.0
+
+    def age_s(self, env: Environment) -> float:
+        """Of its confirmation: infinite if it has none, or one from the future."""
+        if self.confirmed_at is None or self.confirmed_at > env.now():
+            return math.inf
+        return env.age_s(Moment(self.confirmed_at, self.confirmed_wall))
 
 
 class State(Struct, frozen=True, array_like=True, gc=False):

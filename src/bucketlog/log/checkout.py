@@ -30,6 +30,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_S = 30.0
 _FROZEN_S = 2.0
 
+writes_under_way: dict[object, Sequence[Fence]] = {}  # of all this process's checkouts, each with its fences
+
 
 class Checkout:
     def __init__(self, folder: Path, store_id: bytes, remote: Remote) -> None:
@@ -114,9 +116,7 @@ class Checkout:
             return None  # or that another process of this checkout did
         if max_staleness_s is None:
             return view
-        confirmed_at = view.status.confirmed_at
-        age_s = math.inf if confirmed_at is None else self.env.now() - confirmed_at
-        return view if 0 <= age_s < max_staleness_s else None
+        return view if view.status.age_s(self.env) < max_staleness_s else None
 
     async def read(self, reader: Callable[[View], T], max_staleness_s: float | None) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
@@ -144,14 +144,17 @@ class Checkout:
 
     async def commit(self, request: Request, fences: Sequence[Fence] = (), timeout_s: float | None = None) -> Decision:
         """Save the request, or raise. When it returns, the local copy holds the write."""
-        if self.access.is_doubted:
-            await self.access.require()
+        writes_under_way[write := object()] = fences
         try:
+            if self.access.is_doubted:
+                await self.access.require()
             return await self._committer.commit(request, fences, timeout_s or self.timeout_s)
         except OutcomeUnknown:
             if self.remote.was_denied:
                 self.access.doubt()
             raise
+        finally:
+            del writes_under_way[write]
 
     async def outcome(self, id: bytes) -> Decision | None:
         return await self._committer.outcome(id, self.timeout_s)

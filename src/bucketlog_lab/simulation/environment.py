@@ -46,6 +46,7 @@ class VirtualEnvironment(Environment):
         """Give each process its own seed, such as its name: equal seeds draw equal ids."""
         super().__init__(tuning)
         self.name = str(seed)
+        self.process = self
         self.random = Random(f"environment {seed}")
         self.clock = clock or Clock(f"boot of {seed}", uptime_s=Random(f"uptime {seed}").uniform(10, 100_000))
         self.offload_s = 0.0  # how long offloaded work takes

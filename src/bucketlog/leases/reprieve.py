@@ -1,0 +1,130 @@
+"""Spares jobs from a watcher that has itself just been out of touch. It only ever delays a takeover.
+
+A holder that lost its lease to an outage takes its next one as soon as the bucket is back, so a heartbeat that stands
+still says that its holder is gone only if the bucket worked meanwhile. While one is overdue, the watcher therefore
+does what its holder must: it reads `head`, and writes under `leases/`.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Final
+
+from bucketlog.errors import Error
+from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant
+from bucketlog.leases.observations import Observations
+from bucketlog.leases.roster import Roster
+from bucketlog.log.checkout import Checkout
+from bucketlog.protocol.proposals import new_id
+
+_OVERDUE_SHARE: Final = 0.45  # of the TTL, a third of which passes between renewals
+_TESTED_SHARE: Final = 0.3  # of the TTL, for which the bucket must have been tested before a takeover
+_TROUBLE_SHARE: Final = 0.25  # of the TTL: holders outlast more than twice this
+_SHORTEST_REPRIEVE_S: Final = 15.0
+_AFTER_A_RETURN_S: Final = 10.0  # while holders are still coming back, the rest are waited for
+_LONGEST_RETURN_S: Final = 300.0
+_TICK_S: Final = 0.25
+
+
+class Reprieve:
+    """It covers one unbroken spell of watching."""
+
+    def __init__(self, checkout: Checkout, observations: Observations, roster: Roster) -> None:
+        self._checkout = checkout
+        self._env = checkout.env
+        self._observations = observations
+        self._roster = roster
+        self._overdue: dict[str, tuple[Grant, float]] = {}  # by name, with when the first test for it began
+        self._ticked_at = self._env.moment()
+        self._testing_since = math.inf
+        self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
+        self._returned_at = -math.inf
+        if checkout.replica.slowdown() > 1 or roster.was_failing:  # it may have started during an outage
+            self._note_lapse(math.inf)
+
+    async def notice_pauses(self) -> None:
+        while True:
+            await asyncio.sleep(_TICK_S)
+            self._tick()
+
+    @contextmanager
+    def timing(self) -> Iterator[None]:
+        """Around requests that are retried. Time that they take with failures is a lapse."""
+        remote = self._checkout.remote
+        began_at, failures = self._env.now(), remote.failures
+        try:
+            yield
+        except Error:
+            self._note_lapse(math.inf)
+            raise
+        if remote.failures > failures:
+            self._note_lapse(self._env.now() - began_at)
+
+    def overdue_in_s(self, grant: Grant) -> float:
+        if not grant.name.startswith(JOB_LEASES):
+            return math.inf
+        return self._observations.time_left_s(grant) - (1 - _OVERDUE_SHARE) * grant.ttl_s
+
+    async def test(self, grants: Sequence[Grant]) -> None:
+        """After each survey. It makes no request while every job's heartbeat is on time."""
+        before, now = self._overdue, self._env.now()
+        if any(_is_successor(grant, before[grant.name][0]) for grant in grants if grant.name in before):
+            self._returned_at = now
+        overdue = [grant for grant in grants if self.overdue_in_s(grant) <= 0]
+        if overdue:
+            self._testing_since = now
+            try:
+                with self.timing():
+                    await self._use_bucket(any(self._lapse_left_s(grant) > 0 for grant in overdue))
+            finally:
+                self._testing_since = math.inf
+        self._overdue = {
+            grant.name: kept if (kept := before.get(grant.name)) and kept[0].token == grant.token else (grant, now)
+            for grant in overdue
+        }
+
+    def left_s(self, grant: Grant, is_revoked: bool) -> float:
+        """Until this watcher may end the grant."""
+        if not grant.name.startswith(JOB_LEASES):
+            return 0.0
+        self._tick()
+        now, left_s = self._env.now(), self._lapse_left_s(grant)
+        if left_s > -_LONGEST_RETURN_S:
+            left_s = max(left_s, self._returned_at + _AFTER_A_RETURN_S - now)
+        if now - self._testing_since > _trouble_s(grant):
+            return math.inf
+        if is_revoked:  # whoever revoked it has done the testing
+            return left_s
+        tested, since = self._overdue.get(grant.name, (None, now))
+        if tested is None or tested.token != grant.token:
+            return math.inf
+        return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
+
+    async def _use_bucket(self, after_a_lapse: bool) -> None:
+        checkout = self._checkout
+        await self._roster.rewrite()
+        position = await checkout.sync()
+        if after_a_lapse:
+            # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
+            await checkout.outcome(new_id(position.round, 1, self._env.random))
+
+    def _lapse_left_s(self, grant: Grant) -> float:
+        ended_at = max((end for end, length_s in self._lapses if length_s > _trouble_s(grant)), default=-math.inf)
+        return ended_at + max(_SHORTEST_REPRIEVE_S, min(grant.ttl_s, DEFAULT_TTL_S)) - self._env.now()
+
+    def _tick(self) -> None:
+        paused_s, self._ticked_at = self._env.age_s(self._ticked_at) - _TICK_S, self._env.moment()
+        if paused_s > _TICK_S:
+            self._note_lapse(paused_s)
+
+    def _note_lapse(self, length_s: float) -> None:
+        self._lapses = [*(lapse for lapse in self._lapses if lapse[1] > length_s), (self._env.now(), length_s)]
+
+
+def _trouble_s(grant: Grant) -> float:
+    return _TROUBLE_SHARE * min(grant.ttl_s, DEFAULT_TTL_S)
+
+
+def _is_successor(grant: Grant, old: Grant) -> bool:
+    return grant.token != old.token and (grant.holder, grant.pid) == (old.holder, old.pid)
