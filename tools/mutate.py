@@ -25,7 +25,8 @@ from coverage import CoverageData
 ROOT = Path(__file__).resolve().parent.parent
 
 # Seeds are left out on purpose: what one reaches shifts with the code, so it pins no guard.
-_QUICK_TESTS = "api compatibility jobs leases local log promises protocol upkeep simulation/test_found_bugs.py"
+_QUICK_TESTS = "api compatibility jobs leases local log promises protocol upkeep"
+_QUICK_TESTS += " simulation/test_found_bugs.py simulation/test_guards.py"
 _CHECK_CALL = re.compile(r"_?(require|check|verify)")
 _PASSED = re.compile(r"^PASSED (.+)$", re.MULTILINE)
 _DURATION = re.compile(r"^([0-9.]+)s call +(.+)$", re.MULTILINE)
