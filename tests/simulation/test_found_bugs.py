@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from bucketlog import write_ids
 from bucketlog.errors import DiskError, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.database import Database
@@ -269,3 +270,19 @@ async def test_a_repair_replaces_a_database_whose_damage_only_a_write_meets():
         with mock.patch.object(Database, "_is_damaged", return_value=False):  # as when SQLite's own check passes
             b = await world.start("b", follow=False, max_staleness=0)
             assert (await b.db.get("k")).value == 1
+
+
+@virtual
+async def test_an_import_that_is_cancelled_as_it_tidies_up_names_its_saved_write():
+    with World() as world:
+        a = await world.start("a", follow=False)
+        a.env.offload_s = 1
+        importing = a.spawn(a.db.import_file(io.BytesIO(b'{"key": "k", "value": 1}')))
+        while a.db.position.commit == 0:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.2)
+        importing.cancel()
+        with pytest.raises(asyncio.CancelledError) as cancelled:
+            await importing
+        [id] = write_ids(cancelled.value)
+        assert (await a.db.outcome(id)).saved

@@ -12,6 +12,7 @@ from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.views import View
 from bucketlog.errors import Diverged
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.log.doubts import naming_writes
 from bucketlog.protocol.documents import require_message
 
 
@@ -57,7 +58,8 @@ class AsyncTransfer(AsyncBase):
         format = format_of(file, key) if format is None else format
         options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates)
         importer = Importer(self._checkout, file, options, progress)
-        reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
+        with naming_writes():  # it may be interrupted as it tidies up after its commit
+            reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
         return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
 
     async def export(self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "") -> Exported:

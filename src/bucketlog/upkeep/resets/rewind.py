@@ -51,6 +51,7 @@ async def rewind(
 
 
 async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:
+    snapshot_for(head, to)  # raises if collection has since dropped some of the rounds to undo
     async with aclosing(read_rounds(checkout.remote, head, round_before(head, to + 1))) as batches:
         async for frames in batches:
             for frame in frames:
