@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt, Diverged, InvalidInput
 from bucketlog.protocol import divergence, names
+from bucketlog.protocol.documents import build_request, parse_json
 from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.frames import Draft, Note, Verdict, decode_frame, decode_frames, key_mark
 from bucketlog.protocol.head import Head, HeadBytes, Traffic, first_head
+from bucketlog.protocol.head_read import HeadRead, Step
 from bucketlog.protocol.index import AddSnapshot, Configure, Lineage, MergeSegments, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
 from bucketlog.protocol.position import genesis
@@ -209,3 +211,71 @@ def test_only_the_disputed_rounds_of_a_later_recovery_make_a_copy_diverge():
     for round in 5, 7, 21:
         with pytest.raises(Diverged):
             divergence.require_ancestor(at(round), head)
+
+
+# A read of `head`
+
+
+def head_of(frames):
+    return Head(frames[-1].position(STORE), Traffic(), frames, EMPTY).encode()
+
+
+def classify(body, held, store=STORE, is_damaged=False):
+    return HeadRead(store, held, None, is_damaged=is_damaged, wants_index=False).classify(body, len(body))
+
+
+def test_a_head_of_another_store_is_refused():
+    with pytest.raises(Diverged):
+        classify(head_of(chain(1)), None, store=b"o" * 16)
+
+
+def test_rounds_that_follow_another_history_are_not_applied():
+    ours = chain(1)[0].position(STORE)
+    assert classify(head_of(chain(2)), ours).step is Step.APPLY
+    with pytest.raises(Diverged):
+        classify(head_of(chain(2, time=1.0)), ours)
+
+
+def test_a_copy_is_confirmed_only_if_it_is_sound():
+    [frame] = chain(1)
+    assert classify(head_of([frame]), frame.position(STORE)).step is Step.CONFIRM
+    for finding in classify(head_of([frame]), frame.position(STORE), is_damaged=True), classify(head_of([frame]), None):
+        assert finding.step is Step.RESTORE and finding.head is not None
+
+
+@pytest.mark.parametrize(
+    ("seen", "is_damaged", "known_etag", "condition"),
+    [
+        (None, False, "", "held"),
+        (START, False, "held", "held"),
+        (START, False, "older", None),
+        (None, True, "held", None),
+    ],
+)
+def test_a_304_is_asked_for_only_if_it_would_tell_enough(seen, is_damaged, known_etag, condition):
+    read = HeadRead(STORE, START, seen, is_damaged=is_damaged, wants_index=False)
+    assert read.condition("held", known_etag) == condition
+
+
+# What users send
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"delete": "key"},
+        {"delete": {"key": 1}},
+        {"put": {"key": 1}, "delete": ["key"]},
+        {"put": {("a", "b"): 1}},
+        {"put": {"key": {("a", "b"): 1}}},
+    ],
+)
+def test_a_commit_that_could_be_read_two_ways_is_refused(fields):
+    with pytest.raises(InvalidInput):
+        build_request(**fields)
+
+
+@pytest.mark.parametrize("colon", ["\\u003a", "\\u003A"])
+def test_an_escaped_colon_does_not_hide_a_repeated_field(colon):
+    with pytest.raises(InvalidInput, match="repeats a field"):
+        parse_json(f'{{"a": 1, "a": "{colon}"}}', "The value")

@@ -1,0 +1,271 @@
+"""Each guard of the write path, met in a state where it alone stands between a caller and a wrong answer."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
+from bucketlog.api.base import checkout_of
+from bucketlog.log.attachments import Attachments, Prepared, ReadAhead
+from bucketlog.log.inbox import Inbox
+from bucketlog.log.signals import Signal
+from bucketlog.protocol import names
+from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.frames import attachment_payload, encode_attachment
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+NOTHING_INLINE = Tuning(seal_bytes=1, inline_min_bytes=0, inline_max_bytes=0, kept_rounds=0, tail_rounds=1)
+
+
+class TrustingFence:
+    """A holder that never doubts its grant, which is the record `grant`."""
+
+    key = b"grant"
+
+    def __init__(self, generation, next_generation=None, before_going_on=lambda: None):
+        self.generation, self._next, self._before_going_on = generation, next_generation, before_going_on
+
+    def check(self):
+        pass
+
+    async def goes_on_after(self, generation):
+        self._before_going_on()
+        self.generation = self._next or self.generation
+        return self.generation != generation
+
+
+async def two_checkouts(world, **options):
+    return await world.start("a", follow=False, **options), await world.start("b", follow=False, max_staleness=0)
+
+
+async def forget_history(node):
+    for value in range(4):
+        await node.db.put("other", value)
+    await node.db.snapshot()
+    await node.db.gc(keep_history=0)
+
+
+# Fences
+
+
+@virtual
+async def test_the_log_refuses_a_write_whose_holder_has_not_noticed_that_its_grant_closed():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        fence = TrustingFence((await a.db.put("grant", "a")).commit)
+        await b.db.put("grant", "b")
+        with pytest.raises(LeaseLost):
+            await checkout_of(a.db).commit(build_request(put={"k": 1}), [fence])
+        assert not (await b.db.get("k")).exists
+
+
+@pytest.mark.parametrize("fault", ["hang", "hang_reply"])
+@virtual
+async def test_a_write_that_was_in_doubt_when_its_work_was_suspended_is_saved_once(fault):
+    with World() as world:
+        a, b = await two_checkouts(world, timeout=5)
+        first = (await a.db.put("grant", "first")).commit
+        fence = TrustingFence(first, first + 1 + (fault == "hang_reply"), world.bucket.heal)
+        swap = world.bucket.inject(fault, "PUT", "head", client="a", count=1)
+        adding = a.spawn(checkout_of(a.db).commit(build_request(add={"n": 1}), [fence]))
+        await swap.reached()
+        world.bucket.inject("outage", client="a")
+        await asyncio.sleep(1)
+        await b.db.put("grant", "second")
+        decision = await adding
+        record = await b.db.get("n")
+        assert (record.value, record.version) == (1, decision.commit)
+
+
+# Endings
+
+
+@virtual
+async def test_a_write_in_doubt_is_not_refused_for_the_precondition_that_its_own_success_broke():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        world.bucket.inject("lost_reply", "PUT", "head", count=1)
+        saved = await a.db.put("k", 1, if_absent=True)
+        assert (await b.db.get("k")).version == saved.commit
+
+
+@virtual
+async def test_a_write_is_not_refused_on_the_word_of_an_old_head():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        await a.db.put("k", "a")
+        newer = await b.db.put("k", "b")
+        assert (await a.db.put("k", "a again", if_version=newer.commit)).commit == newer.commit + 1
+
+
+@virtual
+async def test_a_write_that_a_rewind_overtakes_is_refused():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        await b.db.put("k", "undone")
+        await asyncio.sleep(5)
+        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        writing = a.spawn(a.db.put("copy", "undone"))
+        await swap.reached()
+        await b.db.rewind(0)
+        swap.release()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+
+
+@virtual
+async def test_a_write_that_begins_after_a_rewind_is_not_refused_for_it():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        await a.db.put("k", 1)
+        rewound = await b.db.rewind(0)
+        assert (await a.db.put("k", 2)).lineage == rewound.lineage
+
+
+@virtual
+async def test_a_write_that_never_reached_the_bucket_is_not_in_doubt():
+    with World() as world:
+        a, _ = await two_checkouts(world, timeout=5)
+        world.bucket.inject("unsent", "PUT")
+        with pytest.raises(Unavailable) as refusal:
+            await a.db.put("k", 1)
+        assert write_ids(refusal.value) == []
+
+
+@virtual
+async def test_a_write_whose_round_has_been_collected_ends_unknown_without_waiting_out_its_timeout():
+    with World(tuning=NOTHING_INLINE) as world:
+        a, b = await two_checkouts(world, timeout=600)
+        reply = world.bucket.inject("hang_reply", "PUT", "head", client="a", count=1)
+        writing = a.spawn(a.db.commit(add={"n": 1}))
+        await reply.reached()
+        a.pause()
+        await asyncio.sleep(1)
+        await forget_history(b)
+        a.resume()
+        with pytest.raises(OutcomeUnknown) as unknown:
+            await asyncio.wait_for(writing, 60)
+        with pytest.raises(HistoryGone):
+            await a.db.outcome(unknown.value.id)
+        assert (await b.db.get("n")).value == 1
+
+
+@pytest.mark.parametrize("fault", ["hang", "outage", "denied"])
+@virtual
+async def test_outcome_stays_unknown_while_the_log_cannot_be_read(fault):
+    with World() as world:
+        a, b = await two_checkouts(world, timeout=5)
+        swap = world.bucket.inject("lost_reply", "PUT", "head", count=1)
+        writing = a.spawn(a.db.put("k", 1))
+        await swap.reached()
+        world.bucket.inject(fault)
+        with pytest.raises(OutcomeUnknown) as unknown:
+            await writing
+        [id] = write_ids(unknown.value)
+        with pytest.raises(OutcomeUnknown):
+            await b.db.outcome(id)
+        world.bucket.heal()
+        assert (await b.db.outcome(id)).saved
+
+
+@pytest.mark.parametrize(("round", "window"), [(1000, 512), (0, 0)])
+@virtual
+async def test_outcome_refuses_an_id_that_this_store_cannot_have_given(round, window):
+    with World() as world:
+        a = await world.start("a")
+        with pytest.raises(InvalidInput):
+            await a.db.outcome(new_id(round, window, Random(0)).hex())
+
+
+@virtual
+async def test_a_stray_file_among_the_doubts_holds_up_no_write():
+    with World() as world:
+        a = await world.start("a", timeout=5)
+        (doubts := a.machine.path / ".bucketlog" / "doubts").mkdir()
+        for name in ".DS_Store", "ab":
+            (doubts / name).touch()
+        assert (await a.db.put("k", 1)).commit == 1
+
+
+# Large commits
+
+
+@virtual
+async def test_a_large_commit_whose_upload_was_collected_is_uploaded_again():
+    with World(tuning=Tuning(attachment_bytes=10)) as world:
+        a, b = await two_checkouts(world)
+        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        writing = a.spawn(a.db.put("k", "x" * 100))
+        await swap.reached()
+        a.pause()
+        await forget_history(b)
+        assert not [key for key in world.bucket.objects if "/attachments/000000000000000-" in key]
+        swap.release()
+        a.resume()
+        assert (await writing).commit == (await b.db.get("k")).version
+
+
+@pytest.mark.parametrize("change", ["put", "large put", "rewind", "restore"])
+@virtual
+async def test_records_that_were_read_ahead_are_read_again_once_they_have_changed(change):
+    with World(tuning=NOTHING_INLINE if change == "restore" else Tuning(attachment_bytes=50)) as world:
+        a, b = await two_checkouts(world)
+        await a.db.put("k", "old")
+        local = checkout_of(a.db).local
+        at = local.view().position
+        upload = encode_attachment(build_request(put={"k": "mine"}).writes, at)
+        prepared = Prepared(attachment_payload(at.store_id, upload), at.round)
+        prepared.overwritten[b"k"] = local.view().get(b"k")
+        await (b.db.rewind(0) if change == "rewind" else b.db.put("k", "new" * (100 if change == "large put" else 1)))
+        if change == "restore":
+            await forget_history(b)
+        await a.db.sync()
+        view = local.view()
+        prepared.advance(local, view.position)
+        assert ReadAhead(view, [prepared]).get(b"k") == view.get(b"k") != (b'"old"', at.commit)
+
+
+@virtual
+async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_cannot():
+    with World() as world:
+        checkout = checkout_of((await world.start("a", timeout=5)).db)
+        at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
+        world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
+        attachments = Attachments(checkout.remote, checkout.local, at.store_id, Signal())
+        world.bucket.inject("outage", "GET", key)
+        assert attachments.prepared(key) is None
+        await asyncio.sleep(120)
+        world.bucket.heal()
+        for _ in range(2):
+            assert attachments.prepared(key) is None
+            await asyncio.sleep(1)
+        assert attachments.prepared(key).writes == writes
+
+
+# The inbox
+
+
+@pytest.mark.parametrize("trouble", [("outage", "LIST"), ("outage", "GET"), ("short_page", "LIST"), "junk"])
+@virtual
+async def test_a_combiner_hears_every_post_in_spite_of(trouble):
+    with World() as world:
+        checkout = checkout_of((await world.start("a", follow=False)).db)
+        at, random = await checkout.sync(), Random(0)
+        proposals = [Proposal(new_id(at.round, 512, random), at.round, at.chain, "", Request()) for _ in range(9)]
+        for proposal in proposals:
+            post = Post(b"writer", world.bucket.time() + 60, [proposal])
+            world.bucket.write(names.new_post(at.round, proposal.id, 1, random), post.encode(at))
+        world.bucket.page_keys = 2
+        if trouble == "junk":
+            world.bucket.write(names.inbox_shard(0) + "notes.txt", b"junk")
+            world.bucket.write(names.new_post(at.round, bytes(16), 1, random), b"junk")
+        else:
+            world.bucket.inject(*trouble, names.INBOX, count=4)
+        inbox = Inbox(checkout.remote, at.store_id, RecentRounds(at), Signal())
+        await asyncio.sleep(5)
+        assert {proposal.id for proposal in inbox.proposals()} == {proposal.id for proposal in proposals}
