@@ -23,6 +23,7 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
+from bucketlog.protocol.write_state import Stage
 from bucketlog.upkeep.resets.reset import Replacement
 from bucketlog_lab.simulation import BucketClient
 
@@ -138,7 +139,7 @@ def the_combiner_has_no_duplicate_check(proves_undecided, recent, proposal):
 
 @plant(Write, "give_up", breaks=["refused write applied"], needs=["put", "doubtful write then cut off"])
 def a_timeout_is_reported_as_not_written(give_up, write, cause):
-    write.exposed_through = 0
+    write.stage = Stage.UNSENT
     give_up(write, cause)
 
 
