@@ -60,10 +60,11 @@ def test_a_bad_result_file_fails_the_job_with_its_cause(db, script, message):
     assert job.state == "failed" and message in job.attempts[0].error
 
 
-def test_a_missing_program_fails_the_job(db):
+def test_a_missing_program_leaves_the_job_to_others(db):
     db.jobs.submit("job", "one")
-    assert db.work({"job": JobDefinition(command=["no-such-program"])}, until_idle=True).failed == 1
-    assert "no-such-program" in db.jobs.show("one").attempts[0].output
+    report = db.work({"job": JobDefinition(command=["no-such-program"])}, until_idle=True)
+    assert "no-such-program" in report.cannot_start["job"]
+    assert (db.jobs.show("one").state, db.jobs.show("one").attempts) == ("pending", [])
 
 
 def test_a_timeout_ends_the_whole_group_and_exit_0_is_no_success(db, tmp_path):

@@ -62,15 +62,6 @@ async def test_a_frozen_runner_saves_neither_writes_nor_result(world, starts):
     assert outcomes(await db.jobs.show("one")) == ["lost", "done"]
 
 
-@virtual
-async def test_an_outage_stops_the_holder_and_work_resumes(world, starts):
-    db, _ = await one_running_job(world, starts)
-    world.bucket.inject("outage")
-    await asyncio.sleep(100)
-    world.bucket.heal()
-    assert outcomes(await db.jobs.wait("one", timeout=45)) == ["lost", "done"]
-
-
 @pytest.mark.parametrize("kind", ["lost_reply", "applied_500", "resent", "hang_reply", "late_write"])
 @virtual
 async def test_unanswered_claims_and_completions_run_and_save_once(world, starts, kind):

@@ -5,19 +5,19 @@ import asyncio
 import pytest
 from job_world import start_runner, until
 
-from bucketlog.jobs import attempt
+from bucketlog.jobs import custody
 from bucketlog_lab.simulation import true_time, virtual
 
 
 @pytest.fixture
 def claims(monkeypatch):
-    names, claim = [], attempt.claim
+    names, claim = [], custody.obtain
 
     def counted(checkout, name, *rest, **options):
         names.append(name)
         return claim(checkout, name, *rest, **options)
 
-    monkeypatch.setattr(attempt, "claim", counted)
+    monkeypatch.setattr(custody, "obtain", counted)
     return names
 
 

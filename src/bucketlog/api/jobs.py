@@ -26,7 +26,7 @@ class WorkOptions(TypedDict, total=False):
     queues: Iterable[str] | None  # to take work from; the queue "default"
     config: str | os.PathLike[str] | None  # in place of the workspace's bucketlog.toml
     control: WorkControl | None  # drains or stops it
-    on_event: Callable[[WorkEvent], object] | None  # called on the event loop as jobs start and end
+    on_event: Callable[[WorkEvent], object] | None  # as jobs start and end; on the loop for `aio`, else in a thread
 
 
 class AsyncJobLedger:
@@ -61,7 +61,7 @@ class AsyncJobLedger:
             else:
                 return replace(ledger.Entry(id, jobs[id], saved.commit).show(checkout.remote.time()), created=True)
         # It may be pruned between the two reads.
-        return await self.show(id) or await self.submit(name, id, args, queue=queue, priority=priority, delay=delay)
+        return await self._load(id) or await self.submit(name, id, args, queue=queue, priority=priority, delay=delay)
 
     async def list(
         self, state: str | None = None, name: str | None = None, limit: int | None = None
@@ -75,7 +75,15 @@ class AsyncJobLedger:
         return await read_whole_ledger(checkout, lambda view: list_jobs(view, state, name, limit, now()), max_staleness)
 
     async def show(self, id: str) -> Job | None:
-        """None if the ledger does not hold it."""
+        """None if the ledger does not hold it. Attempts have their output if it is shared, or if they ran here."""
+        return await self._with_output(await self._load(id))
+
+    async def _with_output(self, job: Job | None) -> Job | None:
+        from bucketlog.jobs.output import with_output
+
+        return job and await with_output(self._database._checkout, job)
+
+    async def _load(self, id: str) -> Job | None:
         from bucketlog.jobs import ledger, model
 
         checkout = self._database._checkout
@@ -91,10 +99,10 @@ class AsyncJobLedger:
         if timeout is not None:
             model.require_number(timeout, "timeout", 0, model.MAX_WAIT_S)
         give_up_at = checkout.env.now() + (model.MAX_WAIT_S if timeout is None else timeout)
-        return await self._wait_until(id, lambda job: job.has_ended, give_up_at)
+        return await self._with_output(await self._wait_until(id, lambda job: job.has_ended, give_up_at))
 
     async def cancel(self, id: str) -> Job | None:
-        """End a pending or running job. Its result will not be saved, and its runner stops it."""
+        """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""
         from bucketlog.jobs.management import cancellation
 
         return await self._change(id, cancellation)
@@ -111,7 +119,7 @@ class AsyncJobLedger:
     async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], give_up_at: float) -> Job | None:
         checkout = self._database._checkout
         position = await checkout.sync()
-        while (job := await self.show(id)) and not is_ready(job) and checkout.env.now() < give_up_at:
+        while (job := await self._load(id)) and not is_ready(job) and checkout.env.now() < give_up_at:
             position = await checkout.wait_for_round(position.round, give_up_at - checkout.env.now())
         return job
 

@@ -2,8 +2,11 @@
 
 import logging
 import os
+import queue
+import threading
 import time
 from collections import deque
+from contextlib import suppress
 from typing import Any
 
 from bucketlog.cli import text
@@ -11,6 +14,8 @@ from bucketlog.cli.console import STDERR, Console
 
 _FAILURES_WORTH_TELLING = 5
 _CLOSE_TOGETHER_S = 15.0
+_MOST_WAITING_LINES = 10_000
+_FLUSH_S = 2.0
 
 # Only bucketlog's own logger is ever made verbose: botocore's debug lines hold credentials.
 logger = logging.getLogger("bucketlog")
@@ -18,7 +23,7 @@ logger = logging.getLogger("bucketlog")
 
 def install(console: Console, is_verbose: bool, is_service: bool) -> None:
     usual_level = logging.INFO if is_service else logging.WARNING
-    lines = _Lines(console, is_service)
+    lines = _ServiceLines(console) if is_service else _Lines(console)
     lines.setLevel(logging.DEBUG if is_verbose else logging.ERROR if console.is_quiet else usual_level)
     logger.setLevel(lines.level)
     logger.addHandler(lines)
@@ -31,6 +36,12 @@ def event(name: str, level: int = logging.INFO, /, **fields: Any) -> None:
     logger.log(
         level, name, extra={"fields": {name: value for name, value in fields.items() if value not in (None, "")}}
     )
+
+
+def flush() -> None:
+    """Wait briefly for the lines so far to be written."""
+    for handler in logger.handlers:
+        handler.flush()
 
 
 def fields_of(record: logging.LogRecord) -> dict[str, Any]:
@@ -46,15 +57,44 @@ def fields_of(record: logging.LogRecord) -> dict[str, Any]:
 
 
 class _Lines(logging.Handler):
-    def __init__(self, console: Console, is_service: bool) -> None:
+    def __init__(self, console: Console) -> None:
         super().__init__()
-        self._is_service = is_service
         self._console = console
 
     def emit(self, record: logging.LogRecord) -> None:
         fields = fields_of(record)
-        pairs = " ".join(f"{name}={_word(value)}" for name, value in fields.items())
-        self._console.report(pairs if self._is_service else f"bucketlog: {fields['event']}", fields)
+        self._console.report(f"bucketlog: {fields['event']}", fields)
+
+
+class _ServiceLines(logging.Handler):
+    """Writes on a thread, so that a service works on while nobody reads its log. Past a limit, lines are dropped."""
+
+    def __init__(self, console: Console) -> None:
+        super().__init__()
+        self._console = console
+        self._waiting = queue.Queue[dict[str, Any] | threading.Event](_MOST_WAITING_LINES)
+        self._dropped = 0
+        threading.Thread(target=self._write, name="bucketlog log", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        fields = fields_of(record) | ({"lines_dropped": self._dropped} if self._dropped else {})
+        try:
+            self._waiting.put_nowait(fields)
+            self._dropped = 0
+        except queue.Full:
+            self._dropped += 1
+
+    def flush(self) -> None:
+        with suppress(queue.Full):
+            self._waiting.put_nowait(written := threading.Event())
+            written.wait(_FLUSH_S)
+
+    def _write(self) -> None:
+        while True:
+            if isinstance(fields := self._waiting.get(), threading.Event):
+                fields.set()
+            else:
+                self._console.report(" ".join(f"{name}={_word(value)}" for name, value in fields.items()), fields)
 
 
 class _Delays(logging.Handler):

@@ -5,7 +5,7 @@ It only guides: every claim carries preconditions, so a picture that is behind c
 
 import heapq
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Final
 
@@ -35,13 +35,18 @@ class Board:
     """Jobs and seats are in the order of the log. Jobs that this runner cannot do are left out."""
 
     def __init__(self, skills: Skills, priorities: Mapping[str, int]) -> None:
-        self._skills = skills
         self._priorities = priorities
+        self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
+        self.change_skills(skills)
+        self._clear()
+
+    def change_skills(self, skills: Skills) -> None:
+        """The next `catch_up` starts afresh."""
+        self.skills = skills
         self.position: Position | None = None
         self._places: dict[bytes, Place | None] = {}
-        for name in priorities:  # now, rather than when the whole fleet meets them at midnight
+        for name in self._priorities:  # now, rather than when the whole fleet meets them at midnight
             self._place(keys.waiting_key((name, None, None), ""))
-        self._clear()
 
     def _clear(self) -> None:
         self.seats: dict[bytes, Seat] = {}
@@ -58,7 +63,8 @@ class Board:
         self._due_times: list[tuple[float, int, bytes]] = []
 
     def due_jobs(self) -> Iterator[tuple[bytes, Waiting]]:
-        return chain.from_iterable(self._levels[level].items() for level in sorted(self._levels, reverse=True))
+        due = chain.from_iterable(self._levels[level].items() for level in sorted(self._levels, reverse=True))
+        return (job for job in due if keys.waiting_id(job[0]) not in self.passed_over) if self.passed_over else due
 
     @property
     def has_work(self) -> bool:
@@ -80,8 +86,8 @@ class Board:
     def skills_of(self, stored_hash: bytes) -> Skills | None:
         if stored_hash not in self._known_skills:
             hash = ledger.decode(stored_hash, str)
-            if hash == self._skills.hash:
-                self._known_skills[stored_hash] = self._skills
+            if hash == self.skills.hash:
+                self._known_skills[stored_hash] = self.skills
             elif stored := self._stored_skills.get(keys.SKILLS + hash.encode()):
                 self._known_skills[stored_hash] = ledger.decode(stored[0], Skills)
         return self._known_skills.get(stored_hash)
@@ -190,6 +196,6 @@ class Board:
                 self._places.clear()
             lane = name, _, priority = keys.parse_lane(start)
             self._places[start] = None
-            if self._skills.can_do(lane):
+            if self.skills.can_do(lane):
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]

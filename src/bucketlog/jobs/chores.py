@@ -10,7 +10,7 @@ from typing import Any, Final
 
 from msgspec import Struct
 
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.management import read_whole_ledger
@@ -82,6 +82,7 @@ class Chores:
             batch = expired[start : start + _BATCH_JOBS]
             deletions = ledger.writes_of({key: None for key, _ in batch})
             await checkout.commit(Request(deletions, expect=batch, message="prune the job ledger"))
+        await output.delete_shared_of_pruned(checkout)
 
 
 def _expired(view: View, now: float) -> list[Expectation]:

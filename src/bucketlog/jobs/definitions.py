@@ -30,7 +30,7 @@ JobFunction = Callable[[RunningJob], Any]
 class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     command: list[str] | None = None
     function: Any = None  # a callable, run in this process; or "module:name", run in a child
-    attempts: int = 3  # leases that it may use if holders vanish
+    attempts: int = 3  # starts that it may use if runners die or are stopped
     retries: int = 0  # further runs if it fails or times out
     backoff: float = 10.0  # seconds before the first retry; it doubles
     timeout: float | None = None
@@ -41,6 +41,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     missed: Literal["latest", "all", "skip"] = "latest"
     args: Any = None  # for scheduled runs
     keep_days: float = DEFAULT_KEEP_DAYS
+    share_output: bool = False  # put the end of its output in the bucket, where every checkout can read it
 
     def __post_init__(self) -> None:
         if (self.command is None) == (self.function is None):
@@ -55,6 +56,8 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         require_number(self.priority, "priority", -MAX_PRIORITY, MAX_PRIORITY, whole=True)
         require_number(self.keep_days, "keep_days", 0, MAX_WAIT_S / 86_400)
         require_label(self.queue, "queue")
+        if not isinstance(self.share_output, bool):
+            raise InvalidInput(f"`share_output` must be true or false, not {self.share_output!r}.")
         if self.timeout is not None:
             require_number(self.timeout, "timeout", 0.001, MAX_WAIT_S)
         if self.missed not in ("latest", "all", "skip"):

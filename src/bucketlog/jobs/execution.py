@@ -1,33 +1,38 @@
-"""Runs a job's code once under its lease: a command or named function in a child, or a callable in this process."""
+"""Runs a job's code once under its tenure: a command or named function in a child, or a callable in this process."""
 
 import asyncio
 import contextvars
 import inspect
 import os
+import signal
+import subprocess
 import sys
 import tempfile
 import threading
 import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 
 from bucketlog import host
-from bucketlog.errors import DiskError, InvalidInput
+from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
+from bucketlog.jobs.freezing import only_under_lease
 from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
 from bucketlog.leases.fences import fenced_by
-from bucketlog.leases.holder import Lease
+from bucketlog.leases.tenure import Tenure
 from bucketlog.log.checkout import Checkout
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_transaction
 
 T = TypeVar("T")
 
 _LAST_OUTPUT_WAIT_S: Final = 1.0  # a process that left the job's group may hold the pipe open
+_CANCEL_GRACE_S: Final = 5.0
+_STOPPED_STATUSES: Final = [128 + number for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
 
 
 class Ending(Struct):
@@ -36,8 +41,11 @@ class Ending(Struct):
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
+    was_signalled: bool = False  # it failed after a signal to stop, which may have come from outside
+    error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     output: bytes = b""
-    error: str = ""
+    exception: str = ""
+    straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
 
 
 class Executor:
@@ -45,54 +53,113 @@ class Executor:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._async_in_threads = async_in_threads
+        self._bystander: subprocess.Popen[bytes] | None = None
 
     async def run(
-        self, definition: JobDefinition, job: RunningJob, lease: Lease, stop: asyncio.Event, ending: Ending
+        self, definition: JobDefinition, job: RunningJob, tenure: Tenure, stop: asyncio.Event, ending: Ending
     ) -> None:
-        """Returns when the code ends, or soon after `stop` is set. `LeaseLost` is raised once it has ended."""
-        lease.check()
+        """Returns when the code ends, or soon after `stop` is set.
+
+        Raises `LeaseLost` if the tenure ends first, and `CannotStart` if none of the job's code ran.
+        """
         if callable(definition.function):
-            await self._call(definition.function, job, lease, stop, ending)
+            await self._call(definition.function, job, tenure, stop, ending)
             return
-        argv = definition.command or [sys.executable, "-Pum", "bucketlog.jobs.function_child", definition.function]
-        try:
-            with tempfile.TemporaryDirectory(prefix="bucketlog-job-", ignore_cleanup_errors=True) as folder:
-                await self._spawn(argv, job, lease, stop, ending, Path(folder, "result.json"))
-        except (OSError, DiskError) as error:
-            ending.error = f"Could not run {argv[0]}: {error}"
+        with ExitStack() as cleanup:
+            try:
+                temporary = tempfile.TemporaryDirectory(prefix="bucketlog-job-", ignore_cleanup_errors=True)
+                folder = Path(cleanup.enter_context(temporary))
+                (unstarted := folder / "unstarted").touch()
+                bystander = self._living_bystander()
+                pipe = os.pipe()
+            except OSError as error:
+                raise CannotStart(f"Could not prepare its process: {error}.") from error
+            child = [sys.executable, "-Pum", "bucketlog.jobs.function_child", definition.function, str(unstarted)]
+            await self._spawn(definition.command or child, job, tenure, stop, ending, pipe, folder / "result.json")
+            if not ending.succeeded:
+                ending.was_signalled = ending.exit_status in _STOPPED_STATUSES or bystander.poll() is not None
+            if definition.function and unstarted.exists() and not (stop.is_set() or ending.was_signalled):
+                last_line = ending.output.decode(errors="replace").strip().rpartition("\n")[2]
+                raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
+
+    def close(self) -> None:
+        if self._bystander:
+            with self._bystander:
+                self._bystander.kill()
+
+    def _living_bystander(self) -> "subprocess.Popen[bytes]":
+        """An idle process. Only a signal to all of a service's processes ends it, and a job may handle that one."""
+        if self._bystander is None or self._bystander.poll() is not None:
+            self.close()
+            self._bystander = subprocess.Popen(
+                ["/bin/sh", "-c", "read -r _"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                cwd="/",
+                start_new_session=True,
+            )
+        return self._bystander
 
     async def _call(
-        self, function: JobFunction, job: RunningJob, lease: Lease, stop: asyncio.Event, ending: Ending
+        self, function: JobFunction, job: RunningJob, tenure: Tenure, stop: asyncio.Event, ending: Ending
     ) -> None:
+        """A thread cannot be frozen. While the tenure is suspended it runs on, and its writes wait."""
+        is_in_thread = False
+
         async def call() -> None:
+            nonlocal is_in_thread
+            if not await tenure.goes_on_after(0):
+                return
             try:
-                with fenced_by(self._checkout, lease):
-                    lease.check()
+                with fenced_by(self._checkout, tenure):
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
                     else:
+                        is_in_thread = True
                         result = await _in_thread(lambda: self._call_plainly(function, job))
-                    ending.result = await result if inspect.isawaitable(result) else result
+                        is_in_thread = False
+                        if tenure.has_ended:
+                            return
+                    ending.result = await only_under_lease(result, tenure) if inspect.isawaitable(result) else result
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
-                ending.error = traceback.format_exception_only(error)[-1].strip()
+                ending.error = f"It raised {type(error).__name__}."
+                ending.exception = traceback.format_exception_only(error)[-1].strip()
                 ending.output = traceback.format_exc().encode(errors="replace")[-OUTPUT_BYTES:]
 
-        tasks = [asyncio.create_task(work) for work in (call(), stop.wait(), lease.lost())]
+        async def until_ended() -> None:
+            while not tenure.has_ended:
+                await tenure.changed.wait()
+
+        calling = asyncio.create_task(call())
+        interruptions = [asyncio.create_task(work) for work in (stop.wait(), until_ended())]
         try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([calling, *interruptions], return_when=asyncio.FIRST_COMPLETED)
         finally:
-            for task in tasks:
+            for task in interruptions:
                 task.cancel()
-            await asyncio.wait(tasks)
-        lease.check()
+            ending.straggler = calling
+            if not is_in_thread and calling.cancel():
+                await asyncio.wait([calling], timeout=_CANCEL_GRACE_S)
+            if calling.done():
+                ending.straggler = None
+        if tenure.has_ended:
+            tenure.check()
 
     def _call_plainly(self, function: JobFunction, job: RunningJob) -> Any:
         result = function(job)
         return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
 
     async def _spawn(
-        self, argv: list[str], job: RunningJob, lease: Lease, stop: asyncio.Event, ending: Ending, result_file: Path
+        self,
+        argv: list[str],
+        job: RunningJob,
+        tenure: Tenure,
+        stop: asyncio.Event,
+        ending: Ending,
+        pipe: tuple[int, int],
+        result_file: Path,
     ) -> None:
         from bucketlog.leases.processes.children import run_child
 
@@ -103,12 +170,12 @@ class Executor:
             "BUCKETLOG_JOB_ATTEMPT": str(job.attempt),
             "BUCKETLOG_RESULT": str(result_file),
         }
-        reading, writing = os.pipe()
+        reading, writing = pipe
         relay = _in_thread(lambda: _relay_output(reading, ending))
         workspace = self._checkout.folder.parent
         try:
             ending.exit_status = await run_child(
-                self._checkout, lease, argv, env=env, cwd=workspace, stdout=writing, stderr=writing, stop=stop
+                self._checkout, tenure, argv, env=env, cwd=workspace, stdout=writing, stderr=writing, stop=stop
             )
         finally:
             os.close(writing)

@@ -11,13 +11,12 @@ from bucketlog.jobs import keys
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, Outcome, State
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes
 
 T = TypeVar("T")
 
 DAY_S: Final = 86_400.0
-_ATTEMPTS_WITH_OUTPUT: Final = 20
 
 
 class Stored(Struct, frozen=True, omit_defaults=True):
@@ -33,6 +32,7 @@ class Stored(Struct, frozen=True, omit_defaults=True):
     attempts: list[Attempt] = []
     excused: int = 0  # attempts before the last `retry`, which count against no limit
     keep_until: float | None = None
+    spared: int = 0  # attempts since then that were stopped along with their runner, which do not count either
 
     @property
     def lane(self) -> keys.Lane:
@@ -42,10 +42,14 @@ class Stored(Struct, frozen=True, omit_defaults=True):
         return sum(attempt.outcome in outcomes for attempt in self.attempts[self.excused :])
 
     def after(self, attempt: Attempt) -> "Stored":
-        attempts = [*self.attempts, attempt]
-        if len(attempts) > _ATTEMPTS_WITH_OUTPUT:
-            attempts[-_ATTEMPTS_WITH_OUTPUT - 1] = replace(attempts[-_ATTEMPTS_WITH_OUTPUT - 1], output="")
-        return replace(self, attempts=attempts, due_at=None)
+        return replace(self, attempts=[*self.attempts, attempt], due_at=None)
+
+    def abandoned(self, attempt: Attempt, claim: "Claim", now: float) -> "Stored":
+        """After an attempt that gave no verdict: pending again, unless it has used all of its `attempts`."""
+        stored = self.after(attempt)
+        if stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts:
+            return stored.ended("lost", now, claim.keep_days)
+        return stored
 
     def ended(self, state: State, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "Stored":
         return replace(self, state=state, due_at=None, keep_until=round(now + keep_days * DAY_S, 3))
@@ -59,6 +63,11 @@ class Claim(Struct, frozen=True, array_like=True, gc=False):
     started_at: float
     attempts: int
     keep_days: float
+    first_generation: int = 0  # the one that the job was given; 0 if that is still the claim's version
+
+    def attempt(self, outcome: Outcome, ended_at: float | None, **details: Any) -> Attempt:
+        ended_at = ended_at and round(max(ended_at, self.started_at), 3)
+        return Attempt(self.runner, self.first_generation, self.started_at, ended_at, outcome, **details)
 
 
 class Entry(Struct, frozen=True):
@@ -69,25 +78,25 @@ class Entry(Struct, frozen=True):
     version: int
     claim: Claim | None = None
     generation: int = 0
-    is_held: bool = False  # a claim whose grant has closed is an orphan
+    grant: bytes | None = None  # its record; a claim whose grant has closed is an orphan
+
+    @property
+    def is_held(self) -> bool:
+        return self.grant is not None
+
+    def unchanged(self) -> list[Expectation]:
+        return [(keys.JOB + self.id.encode(), self.version), (keys.running_key(self.id), self.generation)]
 
     def attempt(self, outcome: Outcome, ended_at: float | None, **details: Any) -> Attempt:
         if self.claim is None:
             raise RuntimeError("an attempt on a job that is not claimed")
-        ended_at = ended_at and round(max(ended_at, self.claim.started_at), 3)
-        return Attempt(self.claim.runner, self.generation, self.claim.started_at, ended_at, outcome, **details)
-
-    def abandoned(self, attempt: Attempt, now: float) -> Stored:
-        """After an attempt that gave no verdict: pending again, unless it has used all of its leases."""
-        stored = self.stored.after(attempt)
-        if stored.state == "pending" and self.claim and stored.count("lost", "stopped") >= self.claim.attempts:
-            return stored.ended("lost", now, self.claim.keep_days)
-        return stored
+        return self.claim.attempt(outcome, ended_at, **details)
 
     def settled(self, now: float) -> Stored:
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
-            return self.abandoned(self.attempt("lost", now, error="Its lease ended before it finished."), now)
+            attempt = self.attempt("lost", now, error="Its lease ended before it finished.")
+            return self.stored.abandoned(attempt, self.claim, now)
         return self.stored
 
     def show(self, now: float) -> Job:
@@ -120,8 +129,9 @@ def load(state: records.State, id: str) -> Entry | None:
 def entry_of(state: records.State, id: str, stored: Stored, version: int) -> Entry:
     if stored.state not in ("pending", "cancelled") or (running := state.get(keys.running_key(id))) is None:
         return Entry(id, stored, version)
-    grant = state.get(keys.grant_key(id))
-    return Entry(id, stored, version, decode(running[0], Claim), running[1], bool(grant and grant[1] == running[1]))
+    claim, generation, grant = decode(running[0], Claim), running[1], state.get(keys.grant_key(id))
+    claim = replace(claim, first_generation=claim.first_generation or generation)
+    return Entry(id, stored, version, claim, generation, grant[0] if grant and grant[1] == generation else None)
 
 
 def store(id: str, stored: Stored, sequence: int = 0) -> dict[bytes, bytes | None]:
@@ -139,15 +149,14 @@ def transition(entry: Entry, stored: Stored, message: str) -> Request:
         changes[keys.RUNNING + id] = None
     elif entry.stored.state == "pending":
         changes[keys.waiting_key(entry.stored.lane, entry.id)] = None
-    expect = [(keys.JOB + id, entry.version), (keys.RUNNING + id, entry.generation)]
-    return Request(writes_of(changes | store(entry.id, stored)), expect=expect, message=message)
+    return Request(writes_of(changes | store(entry.id, stored)), expect=entry.unchanged(), message=message)
 
 
 def taking_back(entry: Entry | None, now: float) -> Request:
     """Settles a claim whose grant has closed, or closes with this commit."""
     if entry is None or entry.claim is None:
         return Request()
-    return transition(entry, replace(entry, is_held=False).settled(now), f"job {entry.id}: its lease ended")
+    return transition(entry, replace(entry, grant=None).settled(now), f"job {entry.id}: its lease ended")
 
 
 def writes_of(changes: dict[bytes, bytes | None]) -> Writes:

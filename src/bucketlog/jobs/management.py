@@ -45,16 +45,36 @@ def list_jobs(
     return sorted(jobs if limit is None else heapq.nlargest(limit, jobs, key=_age), key=_age)
 
 
+def latest_failures(state: records.State, limit: int, now: float) -> list[Job]:
+    """The jobs that ended last as `failed` or `lost`. It decodes few of the others."""
+    entries = (
+        Entry(key.removeprefix(keys.JOB).decode(), ledger.decode(value, Stored), version)
+        for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB))
+        if b'"failed"' in value or b'"lost"' in value
+    )
+    ended = (entry for entry in entries if entry.stored.state in ("failed", "lost"))
+    return [entry.show(now) for entry in heapq.nlargest(limit, ended, key=lambda entry: entry.version)]
+
+
 def cancellation(entry: Entry, now: float) -> Request | None:
-    """A running job keeps its lease until its runner has ended it, so that a retry cannot overlap it."""
+    """A running job's grant is written again, unchanged.
+
+    That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
+    job, so that a retry cannot overlap it.
+    """
     stored = entry.settled(now)
     if stored.state == "cancelled":
         return None
-    if stored.state != "pending":
+    if stored.state not in ("pending", "lost"):  # the runner of a lost job may yet come back to it
         raise Conflict(f"The job {entry.id!r} has already ended as {stored.state}, so there is nothing to cancel.")
     stored = stored.ended("cancelled", now)
     request = ledger.transition(entry, stored, f"cancel job {entry.id}")
-    return replace(request, writes=ledger.writes_of(ledger.store(entry.id, stored))) if entry.is_held else request
+    if not entry.is_held:
+        return request
+    grant_key = keys.grant_key(entry.id)
+    rewritten = {grant_key: entry.grant, keys.running_key(entry.id): ledger.encode(entry.claim)}
+    writes = ledger.writes_of(ledger.store(entry.id, stored) | rewritten)
+    return replace(request, writes=writes, expect=[*request.expect, (grant_key, entry.generation)])
 
 
 def retrial(entry: Entry, now: float) -> Request | None:
@@ -65,7 +85,7 @@ def retrial(entry: Entry, now: float) -> Request | None:
     if stored.state == "done":
         raise Conflict(f"The job {entry.id!r} is done, and a job has one result. Submit it under a new id.")
     if stored.state != "pending":
-        stored = replace(stored, state="pending", excused=len(stored.attempts), keep_until=None)
+        stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None)
     elif stored.due_at is None:
         return None
     return ledger.transition(entry, replace(stored, due_at=None), f"retry job {entry.id}")

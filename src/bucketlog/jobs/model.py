@@ -24,16 +24,17 @@ _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
 
 
 class Attempt(Struct, frozen=True):
-    """One lease on a job. Times are seconds since the epoch, by the bucket's clock."""
+    """One start of a job. Times are seconds since the epoch, by the bucket's clock."""
 
     runner: str
-    generation: int
+    generation: int  # of its first lease
     started_at: float
     ended_at: float | None = None
     outcome: Outcome = "running"
     exit_status: int | None = None  # 128 + n for signal n
-    output: str = ""  # the end of it
+    output: str = ""  # the end of it, which only `show` and `wait` give: the log never holds it
     error: str = ""
+    is_output_shared: bool = False  # otherwise only its runner's checkout has it
 
 
 class Job(Struct, frozen=True):
@@ -90,6 +91,7 @@ class WorkReport(Struct):
     lost: int = 0
     cancelled: int = 0
     stopped: int = 0
+    cannot_start: dict[str, str] = {}  # the names of jobs that it had to leave to others, and why
 
 
 def require_label(text: Any, what: str, max_bytes: int = MAX_NAME_BYTES) -> str:

@@ -15,11 +15,11 @@ from bucketlog.jobs.chores import Chore, Chores
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.matching import Timing, offers
-from bucketlog.jobs.skills import Skills
+from bucketlog.jobs.readiness import Readiness
+from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.grants import RECOVERY
 from bucketlog.log.checkout import Checkout
 from bucketlog.log.pacing import crowd_delay_s
-from bucketlog.log.remote import logger
 from bucketlog.log.signals import stop
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
@@ -27,7 +27,7 @@ from bucketlog.protocol.records import show_key
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
 _LONGEST_NAP_S: Final = 5.0
-_JOINING, _POLLING = b"joining", b"polling"
+_JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
 
 
 class Runner:
@@ -35,18 +35,20 @@ class Runner:
         self,
         checkout: Checkout,
         definitions: Mapping[str, JobDefinition],
-        skills: Skills,
+        readiness: Readiness,
         seats: Sequence[bytes],
         attempts: Attempts,
         control: WorkControl,
+        reporter: Reporter,
     ) -> None:
         self._checkout = checkout
         self._env = checkout.env
-        self._skills = skills
+        self._readiness = readiness
+        self._reporter = reporter
         self._seats = seats
         self._attempts = attempts
         self._control = control
-        self._board = Board(skills, {name: job.priority for name, job in definitions.items()})
+        self._board = Board(readiness.skills, {name: job.priority for name, job in definitions.items()})
         self._chores = Chores(checkout, self._board, definitions)
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by seat or by purpose: one at a time of each
         self._failure: BaseException | None = None
@@ -75,14 +77,13 @@ class Runner:
 
     def _step(self, until_idle: bool) -> float | None:
         """Start whatever is due. Returns when to look again, or None to end."""
-        if self._failure:
-            raise self._failure
+        if failure := self._failure or self._reporter.failure:
+            raise failure
         if (error := self._checkout.follower.error) and not isinstance(error, DiskError | Corrupt):
             raise error
         self._attempts.interrupt_as_needed()
-        free = [seat for seat in self._seats if seat not in self._tasks]
         if self._control.is_draining:
-            if len(free) == len(self._seats):
+            if self._tasks.keys().isdisjoint(self._seats):
                 return None
             self._start(b"leaving", self._leave_line_once)
             return math.inf
@@ -93,12 +94,17 @@ class Runner:
             return math.inf
         chores = list(self._chores.upcoming(timing.now))
         is_busy = self._board.has_work or any(chore.due_at <= timing.now for chore in chores)
-        if until_idle and not is_busy and self._tasks.keys() <= {_JOINING, _POLLING}:
+        if until_idle and not is_busy and self._tasks.keys() <= {_JOINING, _POLLING, _LOOKING}:
             return None
-        if any(seat not in self._board.seats for seat in free) or not self._board.lists_skills(self._skills.hash):
+        in_line, absent = self._free_seats()
+        if absent or not self._board.lists_skills(self._board.skills.hash):
             self._start(_JOINING, self._join_line)
         wake_at = self._board.next_due_at - self._checkout.remote.clock.earliest() + timing.now
-        for offer in offers(self._board, set(free), timing, self._env.random.random()):
+        if self._readiness.look_again_at <= timing.now:
+            self._start(_LOOKING, self._readiness.look_again)
+        else:
+            wake_at = min(wake_at, self._readiness.look_again_at)
+        for offer in offers(self._board, set(in_line), timing, self._env.random.random()):
             if self._has_come(offer.at, timing):
                 self._start(offer.seat, self._attempts.make, offer)
             elif offer.at > timing.now:
@@ -111,9 +117,21 @@ class Runner:
                 self._start(chore.do, chore.do)
         return wake_at
 
+    def _free_seats(self) -> tuple[list[bytes], list[bytes]]:
+        """Those that stand in line with the skills that this runner now has, and the others."""
+        hash, in_line, absent = ledger.encode(self._board.skills.hash), list[bytes](), list[bytes]()
+        for seat in self._seats:
+            if seat not in self._tasks and not self._attempts.occupies(seat):
+                place = self._board.seats.get(seat)
+                (in_line if place and place[0] == hash else absent).append(seat)
+        return in_line, absent
+
     def _catch_up(self) -> Timing:
         checkout, now = self._checkout, self._env.now()
         replica, status = checkout.replica, checkout.local.status()
+        if self._board.skills is not self._readiness.skills:
+            self._board.change_skills(self._readiness.skills)
+        self._board.passed_over = self._attempts.unleased_ids()
         self._board.catch_up(checkout.local, now)
         self._board.release_due(checkout.remote.clock.earliest(), now)
         poll_s, crowd = (replica.front.poll_s, replica.front.traffic.crowd) if replica.front else (1.0, 0)
@@ -137,7 +155,7 @@ class Runner:
                 return timing.turn_at(chore.due_at, ahead)
             if hash not in is_able:
                 skills = self._board.skills_of(hash)
-                is_able[hash] = skills is not None and (skills is self._skills or chore.suits(skills))
+                is_able[hash] = skills is not None and (skills is self._board.skills or chore.suits(skills))
             if is_able[hash]:
                 ahead.append(seat)
         return math.inf
@@ -151,13 +169,13 @@ class Runner:
             yield keys.seat_key(claim.runner, 0), ledger.encode(claim.skills)
 
     async def _join_line(self) -> None:
-        absent = [seat for seat in self._seats if seat not in self._tasks and seat not in self._board.seats]
-        changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._skills.hash))
+        _, absent = self._free_seats()
+        changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._board.skills.hash))
         expect = []
-        if not self._board.lists_skills(self._skills.hash):
+        if not self._board.lists_skills(self._board.skills.hash):
             # A fleet that starts together writes this large record once, and the others try again without it.
-            key = keys.SKILLS + self._skills.hash.encode()
-            changes[key], expect = ledger.encode(self._skills), [(key, 0)]
+            key = keys.SKILLS + self._board.skills.hash.encode()
+            changes[key], expect = ledger.encode(self._board.skills), [(key, 0)]
         self._joining = absent
         with suppress(Conflict):
             await self._checkout.commit(Request(ledger.writes_of(changes), expect=expect, message="runner is free"))
@@ -188,7 +206,7 @@ class Runner:
             is_recovering = conflict.key == show_key(RECOVERY)
             await asyncio.sleep(backoff_s(self._env, 1, first_s=4.0 if is_recovering else 0.1))
         except (Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError) as error:
-            logger.warning("%s", error)
+            self._reporter.warn(str(error))
             await asyncio.sleep(backoff_s(self._env, 1, first_s=2.0))
         except Exception as error:
             self._failure = error

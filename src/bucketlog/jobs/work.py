@@ -7,12 +7,14 @@ from pathlib import Path
 from typing import Final
 
 from bucketlog.errors import Error, InvalidInput
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.attempt import Attempts
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkEvent, WorkReport, require_label, require_number
+from bucketlog.jobs.readiness import Readiness
+from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.runner import Runner
 from bucketlog.jobs.skills import Skills
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, require_ttl
@@ -50,7 +52,9 @@ async def work(
 
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     executor = Executor(checkout, async_in_threads)
-    attempts = Attempts(checkout, name, definitions, skills, require_ttl(ttl), executor, control, on_event)
+    reporter = Reporter(checkout, on_event, calls_on_loop=not async_in_threads)
+    readiness = Readiness(checkout, definitions, skills, reporter)
+    attempts = Attempts(checkout, name, definitions, readiness, require_ttl(ttl), executor, control, reporter)
     seats = [keys.seat_key(name, number) for number in range(concurrency)]
 
     def on_expiry(view: View, grant: Grant) -> Request | None:
@@ -62,8 +66,9 @@ async def work(
 
     await checkout.sync()
     checkout.follow()
-    runner = Runner(checkout, definitions, skills, seats, attempts, control)
+    runner = Runner(checkout, definitions, readiness, seats, attempts, control, reporter)
     sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())
+    tidying = checkout.in_background(output.keep_deleting_local(checkout))
     running = checkout.in_background(runner.run(until_idle))
     try:
         await asyncio.wait([running])
@@ -71,5 +76,6 @@ async def work(
             raise Error(CLOSED)
         running.result()
     finally:
-        await stop(running, sweeping)
-    return attempts.report
+        await stop(running, sweeping, tidying)
+        attempts.close()
+    return await reporter.finish()

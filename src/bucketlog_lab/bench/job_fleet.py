@@ -28,7 +28,7 @@ Body = Callable[[RunningJob], Awaitable[None]]
 
 
 class Note(msgspec.Struct, array_like=True, gc=False):
-    kind: Literal["submit", "start", "end", "cut", "kill", "pause", "leave"]
+    kind: Literal["submit", "start", "end", "cut", "freeze", "thaw", "kill", "pause", "leave"]
     at: float  # seconds from the start of the trial
     member: int
     job: str = ""
@@ -58,9 +58,9 @@ class Hand:
         self._diary = _diary_path(actor.checkout, actor.run)
         self._over_id = f"{self.name}-over"
 
-    def note(self, kind: Any, job: str = "", generation: int = 0) -> None:
+    def note(self, kind: Any, job: str = "", generation: int = 0, at: float | None = None) -> None:
         """On disk at once, since the process may be killed next."""
-        note = Note(kind, round(self.elapsed_s, 4), self.actor.index, job, generation)
+        note = Note(kind, round(self.elapsed_s if at is None else at, 4), self.actor.index, job, generation)
         with self._diary.open("ab") as file:
             file.write(msgspec.json.encode(note) + b"\n")
 

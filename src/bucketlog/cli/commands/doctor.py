@@ -1,10 +1,14 @@
 """`doctor`."""
 
+from bucketlog.api.base import checkout_of
 from bucketlog.bucket.diagnosis import Finding, Severity, diagnose
 from bucketlog.cli import text
 from bucketlog.cli.session import Session
 from bucketlog.environment import Environment
-from bucketlog.errors import Error, NotRestored
+from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
+from bucketlog.jobs.definitions import CONFIG_NAME, read_config
+from bucketlog.jobs.requirements import require_function, require_startable
+from bucketlog.log.checkout import Checkout
 from bucketlog.log.folder import find_folder, read_membership
 from bucketlog.log.replica import NOT_RESTORED
 
@@ -13,7 +17,7 @@ async def doctor(session: Session) -> int:
     url = session.args.url or _own_url(session.args.directory)
     findings = await diagnose(url, Environment(), session.timeout_s)
     if not session.args.url and not _has_errors(findings):
-        findings.append(await _examine_checkout(session))
+        findings += await _examine_checkout(session)
     lines = []
     for finding in findings:
         lines.append(f"{finding.severity:<8} {finding.check:<12} {finding.summary}")
@@ -33,15 +37,40 @@ def _own_url(directory: str) -> str:
     return membership.url
 
 
-async def _examine_checkout(session: Session) -> Finding:
+async def _examine_checkout(session: Session) -> list[Finding]:
     try:
         async with session.open() as db:
             status = await db.status()
+            jobs = await _examine_jobs(checkout_of(db))
     except Error as error:
-        return Finding("checkout", Severity.ERROR, str(error))
+        return [Finding("checkout", Severity.ERROR, str(error))]
     if status.problem:
-        return Finding("checkout", Severity.ERROR, status.problem)
-    return Finding("checkout", Severity.OK, f"Current at commit {status.commit}, in {text.size(status.disk_bytes)}.")
+        return [Finding("checkout", Severity.ERROR, status.problem)]
+    summary = f"Current at commit {status.commit}, in {text.size(status.disk_bytes)}."
+    return [Finding("checkout", Severity.OK, summary), *jobs]
+
+
+async def _examine_jobs(checkout: Checkout) -> list[Finding]:
+    """What would keep a runner here from starting the workspace's jobs."""
+    workspace = checkout.folder.parent
+    if not (workspace / CONFIG_NAME).exists():
+        return []
+    try:
+        definitions = read_config(workspace / CONFIG_NAME)
+    except InvalidInput as error:
+        return [Finding("jobs", Severity.ERROR, str(error))]
+    names_by_reason: dict[str, list[str]] = {}
+    for name, definition in definitions.items():
+        try:
+            await require_startable(checkout, definition)
+            if definition.function:
+                require_function(definition.function, workspace)
+        except CannotStart as error:
+            names_by_reason.setdefault(str(error), []).append(repr(name))
+    return [
+        Finding("jobs", Severity.ERROR, f"A runner here cannot start {', '.join(names)}. {reason}")
+        for reason, names in names_by_reason.items()
+    ] or [Finding("jobs", Severity.OK, f"Found nothing to keep {text.counted(len(definitions), 'job')} from starting.")]
 
 
 def _has_errors(findings: list[Finding]) -> bool:

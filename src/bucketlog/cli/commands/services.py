@@ -43,10 +43,10 @@ async def follow(session: Session) -> None:
                     checkout.follower.wake()
                 if isinstance(checkout.follower.error, Diverged | NotRestored):  # only a person can mend these
                     raise checkout.follower.error
-        logs.event("stopped", signal=signal.Signals(signals[0]).name)
+            logs.event("stopped", signal=signal.Signals(signals[0]).name)
 
 
-async def work(session: Session) -> None:
+async def work(session: Session) -> int:
     args, control = session.args, WorkControl()
     events = {"started": 0} | {outcome: 0 for outcome in get_args(Outcome) if outcome != "running"}
 
@@ -75,13 +75,17 @@ async def work(session: Session) -> None:
                 control=control,
                 on_event=on_event,
             )
-        counts = (f"{count:,} {outcome}" for outcome, count in asdict(report).items() if count or outcome == "done")
-        session.console.done(report, f"Jobs: {', '.join(counts)}.")
+        outcomes = asdict(report)
+        obstacles = [f"Could not start {name!r}. {reason}" for name, reason in outcomes.pop("cannot_start").items()]
+        counts = (f"{count:,} {outcome}" for outcome, count in outcomes.items() if count or outcome == "done")
+        session.console.done(report, f"Jobs: {', '.join(counts)}.", *obstacles)
+    return 1 if obstacles else 0
 
 
 @contextmanager
 def _monitored(session: Session, checkout: Checkout, job_events: Mapping[str, int] | None = None) -> Iterator[None]:
     with ExitStack() as stack:
+        stack.callback(logs.flush)  # before the command's result or error
         if session.args.metrics:
             from bucketlog.cli.metrics import serving
 

@@ -1,4 +1,7 @@
-"""Every runner holds a job when the store goes down for longer than the TTL. Second attempts end at once."""
+"""Every runner holds a job when the store goes down for longer than the TTL.
+
+Half of the jobs end as the outage begins. The others take a step every tenth of the TTL until it is over.
+"""
 
 import argparse
 import asyncio
@@ -23,9 +26,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 async def act(actor: Actor) -> None:
     hand = Hand(actor)
 
-    async def body(_: RunningJob) -> None:
-        if hand.elapsed_s < job_fleet.all_busy_s(actor.options) + 1:
-            await asyncio.Future()
+    down_at, ttl_s = job_fleet.all_busy_s(actor.options), actor.options["ttl"]
+
+    async def body(job: RunningJob) -> None:
+        if job.args % 2:
+            await actor.sleep_until(down_at + 1)
+            return
+        steps = [hand.elapsed_s]
+        while steps[-1] < down_at + ttl_s + actor.options["past_ttl_s"]:
+            await asyncio.sleep(ttl_s / 10)
+            steps.append(hand.elapsed_s)
+        if len(steps) > 1:
+            hand.note("freeze", job.id, job.generation, steps[-2])
+            hand.note("thaw", job.id, job.generation, steps[-1])
 
     await hand.play(job_fleet.one_job_each, body)
 
@@ -44,12 +57,11 @@ def report(results: Results) -> JobReport:
     report = JobReport(results, "an outage", ["stopped_max_s", "resumed_p50_s", "resumed_max_s", "peak_requests_per_s"])
     lead, ttl_s = results.lead, results.options["ttl"]
     down, up = (lead.marks[name].time - lead.start for name in ("fault", "healed"))
-    holders = {note.generation for note in report.notes["start"] if note.at < down}
-    stops = [note.at - down for note in report.notes["cut"] if note.generation in holders]
-    report.add_spread("outage to stop", "stopped", stops)
-    if late := len(holders) - sum(seconds <= ttl_s for seconds in stops):
-        report.problems.append(f"{late} of {len(holders):,} holders had not stopped within the TTL")
-    report.add_spread("return to restart", "resumed", [note.at - up for note in report.notes["start"] if note.at > up])
+    stops = [note.at - down for note in report.notes["freeze"]]
+    report.add_spread("outage to last step", "stopped", stops)
+    if late := sum(seconds > ttl_s for seconds in stops):
+        report.problems.append(f"{late} of {len(stops):,} jobs took a step later than the TTL into the outage")
+    report.add_spread("return to next step", "resumed", [note.at - up for note in report.notes["thaw"]])
     marks = [mark for name, mark in lead.marks.items() if name == "healed" or name.startswith("after ")]
     peak = max(b.since(a).requests() / (b.time - a.time) for a, b in pairwise(marks))
     throttled = marks[-1].since(marks[0]).requests(status=503)

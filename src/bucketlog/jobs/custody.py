@@ -1,0 +1,179 @@
+"""A runner's hold on one attempt, from its claim to its end. It outlasts any one lease.
+
+The attempt is still this runner's while the ledger shows its claim, or shows it as the last attempt and `lost`: a
+watcher closed the grant, but nobody has started the job since. Every commit here expects the job's records to be as
+they were read, so of two that race, or of one whose outcome is unknown and the next, at most one lands.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Final, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.ledger import Claim, Entry, Stored
+from bucketlog.jobs.model import Attempt
+from bucketlog.leases.acquisition import obtain
+from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
+from bucketlog.leases.heartbeats import Heartbeat
+from bucketlog.leases.holder import Lease
+from bucketlog.leases.tenure import Tenure
+from bucketlog.local.copy import View
+from bucketlog.log.checkout import Checkout
+from bucketlog.protocol.proposals import Request
+
+T = TypeVar("T")
+
+_PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError
+_LONGEST_PAUSE_S: Final = 2.0
+
+
+class _TryAgain(Exception):
+    pass
+
+
+class Standing(Struct, frozen=True):
+    """A job whose attempt is still this runner's."""
+
+    view: View
+    entry: Entry
+    stored: Stored  # with no trace of the attempt
+    grant: Grant | None
+
+
+class Custody:
+    """Its calls ride out outages, for as long as they are not cancelled."""
+
+    lease: Lease  # the latest
+    tenure: Tenure | None = None  # once the job's code has started
+
+    def __init__(self, checkout: Checkout, entry: Entry, claim: Claim, ttl_s: float) -> None:
+        """`entry` is the job as it waited."""
+        self._checkout = checkout
+        self._ttl_s = ttl_s
+        self._lineage = checkout.position.lineage
+        self._waiting = entry
+        self.id = entry.id
+        self.claim = claim
+
+    async def take(self, request: Request) -> None:
+        """Claim the job, in one commit with `request`. Raises `Conflict` if it has gone to someone else."""
+        try:
+            self.lease = await self._obtain(request, None)
+            if not self.lease.is_lost:
+                self._note_start()
+                return
+        except OutcomeUnknown as unknown:  # left alone, a claim that landed would cost the job an attempt
+            write_id = bytes.fromhex(unknown.id)
+            with suppress(HistoryGone):
+                await self._persist(lambda: self._checkout.outcome(write_id))
+        if not await self.regain():
+            raise Conflict(f"The job {self.id!r} is no longer waiting.")
+        self._note_start()
+
+    async def regain(self) -> bool:
+        """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
+        return await self._persist(self._try_to_regain, also=Conflict)
+
+    async def close(self, ending: Callable[[Standing], Awaitable[tuple[Stored, Request]]]) -> Stored | None:
+        """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
+
+        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`.
+        """
+        refused: Request | None = None
+
+        async def try_to_close() -> Stored | None:
+            nonlocal refused
+            if (standing := await self._read()) is None:
+                entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
+                return entry.stored if entry else None
+            stored, extra = await ending(standing)
+            request = ledger.joined(extra, ledger.transition(standing.entry, stored, ""))
+            try:
+                await self._commit_end(standing, request, needs_lease=stored.state == "done")
+            except Conflict as conflict:
+                if refused and refused.expect == request.expect:
+                    raise
+                refused = request
+                raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
+            return stored
+
+        return await self._persist(try_to_close)
+
+    def is_mine(self, attempt: Attempt) -> bool:
+        """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
+        return attempt.runner == self.claim.runner and attempt.generation > self._waiting.version
+
+    def _note_start(self) -> None:
+        self.claim = replace(self.claim, first_generation=self.lease.generation)
+
+    async def _commit_end(self, standing: Standing, request: Request, needs_lease: bool) -> None:
+        if not self.lease.is_lost and standing.grant == self.lease.grant:
+            await self.lease.release(request)
+        elif needs_lease:
+            await self.regain()
+            raise _TryAgain
+        elif standing.grant:
+            await self._checkout.commit(closing(standing.grant, request))
+            await Heartbeat(self._checkout, standing.grant).delete()
+        else:
+            await self._checkout.commit(request)
+
+    async def _try_to_regain(self) -> bool:
+        await self._checkout.sync()
+        standing = await self._read()
+        if standing is None or standing.stored.state == "cancelled":
+            return False
+        entry, changes = standing.entry, dict[bytes, bytes | None]()
+        if entry.claim is None:
+            changes[keys.JOB + self.id.encode()] = ledger.encode(standing.stored)
+            changes[keys.waiting_key(entry.stored.lane, self.id)] = None
+        request = Request(ledger.writes_of(changes), expect=entry.unchanged(), message=f"resume job {self.id}")
+        self.lease = await self._obtain(request, standing.grant)
+        self.lease.check()
+        if self.tenure:
+            self.tenure.resume(self.lease)
+        return True
+
+    async def _obtain(self, request: Request, replaces: Grant | None) -> Lease:
+        claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
+        request = ledger.joined(request, claiming)
+        return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, revoked=replaces)
+
+    async def _read(self) -> Standing | None:
+        standing = await self._checkout.read(self._standing, None)
+        if standing and (lineage := standing.view.position.lineage) != self._lineage:
+            # What a recovery left out may be the job's own writes, or another runner's claim.
+            lineages = (await self._checkout.head()).index.lineages
+            began_at = self.claim.first_generation or self._waiting.version
+            if any(each.cause == "recover" and each.commit > began_at for each in lineages):
+                return None
+            self._lineage = lineage
+        return standing
+
+    def _standing(self, view: View) -> Standing | None:
+        if (entry := ledger.load(view, self.id)) is None:
+            return None
+        stored = entry.stored
+        if entry.claim:
+            if not self.is_mine(entry.attempt("running", None)):
+                return None
+            return Standing(view, entry, stored, read_grant(view, job_lease(self.id)) if entry.is_held else None)
+        last = stored.attempts[-1] if len(stored.attempts) > stored.excused else None  # `retry` asks for a new run
+        if last and last.outcome == "lost" and self.is_mine(last) and stored.state in ("pending", "lost"):
+            restored = replace(stored, state="pending", attempts=stored.attempts[:-1], keep_until=None)
+            return Standing(view, entry, restored, None)
+        return None
+
+    async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:
+        failures = 0
+        while True:
+            with suppress(*_PASSING_TROUBLES, also):
+                return await step()
+            failures += 1
+            await asyncio.sleep(backoff_s(self._checkout.env, failures, longest_s=_LONGEST_PAUSE_S))

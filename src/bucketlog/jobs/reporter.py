@@ -1,0 +1,59 @@
+"""Tells a runner's caller what happens, in order. A slow listener or an unread log holds up nothing but the telling."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from bucketlog.jobs.model import WorkEvent, WorkReport
+from bucketlog.log.checkout import Checkout
+from bucketlog.log.remote import logger
+
+Listener = Callable[[WorkEvent], object]
+
+
+class Reporter:
+    def __init__(self, checkout: Checkout, on_event: Listener | None, calls_on_loop: bool) -> None:
+        """An async caller's listener may use the loop, which is that caller's own, so it is called there."""
+        self._checkout = checkout
+        self._on_event = on_event
+        self._calls_on_loop = calls_on_loop
+        self._untold: deque[Callable[[], object]] = deque()
+        self._telling: asyncio.Task[None] | None = None
+        self.report = WorkReport()
+        self.failure: Exception | None = None  # of the listener
+
+    def tell(self, event: WorkEvent) -> None:
+        if event.kind != "started":
+            counter = "failed" if event.kind == "timeout" else event.kind
+            setattr(self.report, counter, getattr(self.report, counter) + 1)
+        if self._on_event is None:
+            self._queue(partial(logger.info, "job %s: %s %s", event.id, event.kind, event.error))
+        elif self._calls_on_loop:
+            self._on_event(event)
+        else:
+            self._queue(partial(self._on_event, event))
+
+    def warn(self, message: str) -> None:
+        self._queue(partial(logger.warning, "%s", message))
+
+    async def finish(self) -> WorkReport:
+        """Returns once everything is told."""
+        if self._telling:
+            await asyncio.wait([self._telling])
+        if self.failure:
+            raise self.failure
+        return self.report
+
+    def _queue(self, telling: Callable[[], object]) -> None:
+        self._untold.append(telling)
+        if self._telling is None or self._telling.done():
+            self._telling = self._checkout.in_background(self._tell_all())
+
+    async def _tell_all(self) -> None:
+        while self._untold:
+            try:
+                await self._checkout.env.offload(self._untold.popleft())
+            except Exception as error:
+                self.failure = self.failure or error
+                self._checkout.replica.changed.notify()

@@ -1,0 +1,227 @@
+"""A live runner's job starts once, and nothing of it goes on without a lease. Times here are virtual."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from job_world import outcomes, start_runner, until
+
+from bucketlog import JobDefinition, LeaseLost
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+TTL = 10
+
+
+class Steps(list):
+    """A job that acts once a second, and notes (attempt, time)."""
+
+    async def run(self, job):
+        for _ in range(job.args):
+            self.append((job.attempt, true_time()))
+            await asyncio.sleep(1)
+        return {"add": {"total": 1}}
+
+    def definition(self, **settings):
+        return {"job": JobDefinition(function=self.run, **settings)}
+
+    def times(self, attempt):
+        return [at for number, at in self if number == attempt]
+
+
+@pytest.fixture
+def steps():
+    return Steps()
+
+
+async def one_running_job(world, steps, count=40, **settings):
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one", count)
+    holder = await start_runner(world, "holder", steps.definition(**settings), ttl=TTL)
+    await until(lambda: steps)
+    return db, holder
+
+
+async def fail_for(world, seconds, kind="outage", method=None):
+    fault = world.bucket.inject(kind, method)
+    await asyncio.sleep(seconds)
+    world.bucket.heal(fault)
+
+
+async def cut_off_until_noticed(world, db):
+    """A watcher that cannot do the job itself closes the holder's grant."""
+    fault = world.bucket.inject("outage", client="holder")
+    await start_runner(world, "watcher", {"other": Steps().run})
+    async with asyncio.timeout(120):
+        while (await db.jobs.show("one")).state == "running":
+            await asyncio.sleep(1)
+    return fault
+
+
+@pytest.mark.parametrize(("kind", "method"), [("outage", None), ("slow_down", None), ("internal", "PUT")])
+@virtual
+async def test_jobs_that_end_during_an_outage_keep_their_results(world, starts, kind, method):
+    db = (await world.start("director")).db
+    await db.commit(submit=[{"name": "job", "id": str(n), "args": {"seconds": 3}} for n in range(4)])
+    await start_runner(world, "holder", starts.definition(attempts=1), concurrency=4)
+    await until(lambda: len(starts) == 4)
+    await fail_for(world, 32, kind, method)
+    assert [outcomes(await db.jobs.wait(str(n), timeout=60)) for n in range(4)] == [["done"]] * 4
+    assert (len(starts), (await db.get("total")).value) == (4, 4)
+
+
+@virtual
+async def test_a_job_is_frozen_through_outages_that_use_neither_attempts_nor_timeout(world, steps):
+    db, _ = await one_running_job(world, steps, 100, attempts=1, timeout=110)
+    for _ in range(3):
+        began_at = true_time()
+        await fail_for(world, 100)
+        assert steps[-1][1] < began_at + TTL
+        await asyncio.sleep(15)
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
+    assert len(steps) == len(steps.times(1)) == 100
+
+
+@virtual
+async def test_the_timeout_adds_up_the_time_under_each_lease(world, steps):
+    db, _ = await one_running_job(world, steps, 100, timeout=30)
+    await fail_for(world, 100)
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["timeout"]
+    assert 29 <= len(steps) <= 32
+
+
+@virtual
+async def test_a_write_that_meets_an_outage_is_saved_once_under_the_next_lease(world):
+    db, is_down = (await world.start("director")).db, asyncio.Event()
+
+    async def job(_):
+        await is_down.wait()
+        await holder.db.commit(add={"count": 1})
+
+    await db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": job}, ttl=TTL)
+    await asyncio.sleep(3)
+    asyncio.get_running_loop().call_later(1, is_down.set)
+    await fail_for(world, 100)
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["done"]
+    assert (await db.get("count")).value == 1
+
+
+@pytest.mark.parametrize(("attempts", "state_meanwhile"), [(3, "pending"), (1, "lost")])
+@virtual
+async def test_a_job_that_a_watcher_only_gave_up_on_goes_on(world, steps, attempts, state_meanwhile):
+    db, _ = await one_running_job(world, steps, attempts=attempts)
+    fault = await cut_off_until_noticed(world, db)
+    assert (await db.jobs.show("one")).state == state_meanwhile
+    world.bucket.heal(fault)
+    await until(lambda: len(steps) == 40)
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["done"]
+    assert len(steps.times(1)) == 40
+
+
+@virtual
+async def test_a_job_that_another_runner_has_had_is_never_woken(world, steps):
+    db, holder = await one_running_job(world, steps)
+    fault = world.bucket.inject("outage", client="holder")
+    heir = await start_runner(world, "heir", steps.definition(), ttl=TTL)
+    await until(lambda: steps.times(2))
+    heir.control.stop()
+    await heir.working
+    holder.control.drain()
+    world.bucket.heal(fault)
+    assert (await holder.working).lost == 1
+    assert max(steps.times(1)) < min(steps.times(2))
+    job = await db.jobs.show("one")
+    assert (job.state, outcomes(job)) == ("pending", ["lost", "stopped"])
+
+
+@pytest.mark.parametrize("attempts", [1, 3])
+@virtual
+async def test_a_frozen_job_that_is_cancelled_is_never_woken(world, steps, attempts):
+    db, holder = await one_running_job(world, steps, attempts=attempts)
+    fault = await cut_off_until_noticed(world, db)
+    await db.jobs.cancel("one")
+    count = len(steps)
+    world.bucket.heal(fault)
+    holder.control.drain()
+    await holder.working
+    assert (len(steps), (await db.jobs.show("one")).state) == (count, "cancelled")
+
+
+@virtual
+async def test_a_runner_that_is_stopped_does_not_sit_out_an_outage(world, steps):
+    _, holder = await one_running_job(world, steps)
+    world.bucket.inject("outage")
+    await asyncio.sleep(20)
+    count = len(steps)
+    holder.control.stop()
+    async with asyncio.timeout(60):
+        await holder.working
+    assert len(steps) == count
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@virtual
+async def test_nothing_is_saved_after_a_cancel(world, is_paused):
+    db, saved, refusals = (await world.start("director", max_staleness=0)).db, [], []
+
+    async def stubborn(_):
+        while not refusals:
+            try:
+                saved.append((await holder.db.put("k", len(saved))).commit)
+            except asyncio.CancelledError:
+                pass
+            except LeaseLost as error:
+                refusals.append(error)
+
+    await db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": stubborn}, until_idle=True)
+    await until(lambda: saved)
+    if is_paused:
+        holder.pause()
+    cancelled = await db.jobs.cancel("one")
+    if is_paused:
+        holder.resume()
+    assert (await holder.working).cancelled == 1
+    assert refusals and (await db.get("k")).version < cancelled.commit
+
+
+@virtual
+async def test_a_task_that_outlives_its_timeout_is_not_joined_by_its_retry(world):
+    db, spans = (await world.start("director")).db, []
+
+    async def stubborn(job):
+        spans.append([true_time()])
+        while job.attempt == 1 and true_time() < spans[0][0] + 60:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+        spans[job.attempt - 1].append(true_time())
+
+    await db.jobs.submit("job", "one")
+    jobs = {"job": JobDefinition(function=stubborn, timeout=2, retries=1, backoff=0.1)}
+    await db.work(jobs, concurrency=2, until_idle=True)
+    assert outcomes(await db.jobs.show("one")) == ["timeout", "done"]
+    assert spans[0][1] <= spans[1][0]
+
+
+@virtual
+async def test_what_a_callable_raised_stays_with_its_runner_and_goes_with_the_job():
+    async def leaking(job):
+        raise ValueError("a secret")
+
+    with World(tuning=Tuning(job_prune_interval_s=60)) as world:
+        db = (await world.start("director", max_staleness=0)).db
+        await db.commit(submit=[{"name": name, "id": name} for name in ("private", "shared")])
+        jobs = {
+            name: JobDefinition(function=leaking, keep_days=0.001, share_output=name == "shared")
+            for name in ("private", "shared")
+        }
+        holder = await start_runner(world, "holder", jobs)
+        errors = [(await db.jobs.wait(id)).attempts[0].error for id in jobs]
+        assert errors == ["It raised ValueError.", "ValueError: a secret"]
+        assert (await holder.run(holder.db.jobs.show("private"))).attempts[0].error == "ValueError: a secret"
+        kept = holder.machine.path / ".bucketlog/output"
+        assert (len(world.bucket.keys("output/")), len(list(kept.iterdir()))) == (1, 2)
+        await asyncio.sleep(300)
+        assert (world.bucket.keys("output/"), list(kept.iterdir())) == ([], [])
