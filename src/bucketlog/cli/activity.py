@@ -1,6 +1,7 @@
 """Gathers what `top` shows."""
 
 import logging
+import math
 from collections import deque
 
 from msgspec import Struct
@@ -12,6 +13,7 @@ from bucketlog.api.status import Status
 from bucketlog.cli import gauges
 from bucketlog.errors import Error
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.management import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
 from bucketlog.local.copy import View
 from bucketlog.protocol.records import show_key
@@ -20,6 +22,7 @@ from bucketlog.upkeep.events import Commit
 _KEPT = 100  # commits, jobs and errors
 _RATE_WINDOW_S = 10.0
 _LEASES_EVERY_S = 5.0  # listing them costs a request for each thousand
+_FAILURES_EVERY_S = 15.0  # finding them reads the whole ledger
 _JOB_KEYS = show_key(keys.JOB), show_key(keys.RUNNING)
 
 
@@ -55,6 +58,7 @@ class Activity(logging.Handler):
         self._leases: list[LeaseInfo] = []
         self._leases_seen: tuple[float, dict[str, int]] = 0.0, {}  # when, and at which counts
         self._job_ids: list[str] = []
+        self._failures_seen = -math.inf, -1  # when, and at which commit
         self._errors: dict[str, float] = {}
         self._samples: deque[tuple[float, int]] = deque()
 
@@ -76,6 +80,7 @@ class Activity(logging.Handler):
             if remote.failures > failures:
                 self._note(f"A request failed{remote.reason()}.", remote.time())
         unfinished, jobs = await self._checkout.read(self._read_jobs, None)
+        self._note_failed([*jobs, *await self._read_failures(status.commit)])
         errors = [Trouble(time, message) for message, time in reversed(self._errors.items())]
         return Picture(
             time=remote.time(),
@@ -113,12 +118,23 @@ class Activity(logging.Handler):
     def _read_jobs(self, view: View) -> tuple[dict[str, int], list[Job]]:
         now = self._checkout.remote.time()
         jobs = [entry.show(now) for id in self._job_ids if (entry := ledger.load(view, id))]
+        return gauges.unfinished_jobs(view), jobs
+
+    async def _read_failures(self, commit: int) -> list[Job]:
+        """In a busy store, the newest commits soon show nothing of a job that failed."""
+        now, (seen_at, seen_commit) = self._checkout.env.now(), self._failures_seen
+        if commit == seen_commit or now - seen_at < _FAILURES_EVERY_S:
+            return []
+        self._failures_seen, time = (now, commit), self._checkout.remote.time()
+        return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
+
+    def _note_failed(self, jobs: list[Job]) -> None:
+        now = self._checkout.remote.time()
         for job in jobs:
             for attempt in job.attempts[-1:]:
-                if attempt.outcome in ("failed", "timeout", "lost"):
-                    why = attempt.error or f"exit {attempt.exit_status}"
+                if attempt.outcome in ("failed", "timeout", "lost") or job.state == "lost":
+                    why = attempt.error or "it has used all of its `attempts`"
                     self._note(f"Job {job.id} ({job.name}): {attempt.outcome}, {why}", attempt.ended_at or now)
-        return gauges.unfinished_jobs(view), jobs
 
     def _note(self, message: str, time: float) -> None:
         self._errors[message] = time
