@@ -7,7 +7,8 @@ and join. Someone must merge, snapshot and delete, and there is nobody but 2,000
 which may be read-only, asleep, or paused for a week in the middle of a delete. Other projects' reports showed what goes
 wrong: files deleted under a restore, deletes after a lost swap, deletes decided from the first page of a listing.
 
-Figures come from `python benchmarks/upkeep.py STEP`. `catch-up` and `census` run the product on the virtual clock.
+Figures come from `python benchmarks/upkeep.py STEP`, at 1325c1f.
+`catch-up` and `census` run the product on the virtual clock.
 `models` has no bucket, and its figures are modelled. `snapshot` ran real processes on a shared 32-core machine; it is
 at dd4a2f5, and `bucketlog-lab bench snapshot` has replaced it.
 

@@ -16,7 +16,7 @@ must hold for a fleet of 3, and for the only runner that can do the job. And 1,5
 - **Lines.** Each free seat is a record in the log. Seats stand in the order that they came free, jobs in the order that
   they fell due, and the nth seat takes the nth job that it can do.
 
-`benchmarks/job_matching.py` runs all three in the real runner, on the virtual bucket with the `s3` profile.
+`benchmarks/job_matching.py`, at 1325c1f, runs all three in the real runner, on the virtual bucket with the `s3` profile.
 These are modelled: one seed, no CPU cost, and 40 jobs in each single-job case. Times are from the call to submit to the
 job's start. All three write the seat records, so their cost is not in the comparison.
 

@@ -10,7 +10,8 @@ The starting design kept changes in a SQLite table with one row a record, over p
 blocks. An earlier experiment had timed that table at 30 to 100 ms for 15,000 writes, and three times that once it
 held 200,000 rows. Multiplied by 2,000, it does not fit.
 
-Figures here come from `python benchmarks/local_copy.py FOLDER RECORDS`: Python 3.11, ext4, 75-byte records, page
+Figures here come from `python benchmarks/local_copy.py FOLDER RECORDS` at 1325c1f:
+Python 3.11, ext4, 75-byte records, page
 cache warm. The 32-core machine was shared, and repeats differed by up to half. Its `read`, `join` and `fold` steps are
 at dd4a2f5: the `reads`, `join` and `snapshot` workloads of `bucketlog-lab bench` have replaced them.
 

@@ -6,8 +6,8 @@ Three operations say "the records are now this snapshot". Building one takes fro
 to 15 times a second. None may lose a write that it should keep, happen twice, or stop the fleet meanwhile.
 `recover` must also work when the one object that orders anything is gone, without being fooled by a 404.
 
-Figures come from `python benchmarks/upkeep.py race` (virtual clock, `s3` profile) and `snapshot` (real processes;
-that step is only in the history, at dd4a2f5).
+Figures come from `python benchmarks/upkeep.py race` (at 1325c1f; virtual clock, `s3` profile) and `snapshot` (real
+processes; that step is only in the history, at dd4a2f5).
 
 ## Landing a reset
 

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import bucketlog.aio
+from bucketlog_lab.bench.records import load_runs
 from bucketlog_lab.bench.workloads import WORKLOADS
 
 LAB = [sys.executable, "-m", "bucketlog_lab"]
@@ -118,6 +119,16 @@ def test_hosts_reuse_a_seeded_store_and_their_records_merge(store, url, tmp_path
         assert merged["passed"] and merged["saved"] == 20
     half = lab("bench", "report", tmp_path / "first" / "1")
     assert half.returncode == 1 and "had 2 hosts" in half.stderr
+
+
+def test_with_real_links_each_host_runs_one_site(store, url, tmp_path):
+    command = [*LAB, "bench", "burst", "--checkouts=10", "--hosts=3", "--real-links", "--run=real", *SMALL]
+    command += ["--endpoint", store.endpoint, "--url", url, f"--out={tmp_path}/out"]
+    hosts = [subprocess.Popen([*command, f"--host-index={index}"]) for index in range(3)]
+    assert [host.wait() for host in hosts] == [0, 0, 0]
+    [results] = load_runs([tmp_path / "out"])
+    assert [[trace.member for trace in host.traces] for host in results.hosts] == [[*range(7)], [7, 8], [9]]
+    assert figures("bench", "report", tmp_path / "out")["saved"] == 25
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])

@@ -3,9 +3,8 @@
 import argparse
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
 
-from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.actor import Actor, open_and_follow
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Outcome, Write
@@ -37,9 +36,9 @@ async def commit_blindly(actor: Actor) -> None:
     await repeat(actor, lambda: actor.commit(actor.three_records()))
 
 
-def run(harness: BenchHarness, checkouts: int, act: Step, **scenario: Any) -> None:
+def run(harness: BenchHarness, checkouts: int, act: Step, prepare: Step = open_and_follow) -> None:
     give_up_s = harness.args.seconds + FINISH_S
-    run_trial(harness, Scenario(layout=Layout.reference(checkouts), act=act, give_up_s=give_up_s, **scenario))
+    run_trial(harness, Scenario(layout=Layout.reference(checkouts), act=act, prepare=prepare, give_up_s=give_up_s))
 
 
 def add_rate(report: Report, writers: Sequence[int], writes: list[Write] | None = None) -> None:

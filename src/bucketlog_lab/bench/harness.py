@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import importlib.util
 import sysconfig
 import tempfile
 from pathlib import Path
@@ -49,6 +50,9 @@ class BenchHarness(Harness):
     def find_product(self) -> None:
         self.record.product, scripts = self.call(_find_product, None)
         self.command = Path(scripts, "bucketlog")
+
+    def members_have(self, package: str) -> bool:
+        return bool(self.call(_is_installed, package))
 
     def place(self, layout: Layout) -> None:
         self.record.layout = layout = Layout(layout.sizes, shares_machines=not self.args.no_sharing)
@@ -119,6 +123,10 @@ class BenchHarness(Harness):
 
 async def _find_product(_link: Link, _argument: None) -> tuple[str, str]:
     return str(Path(bucketlog.__file__).parent), sysconfig.get_path("scripts")
+
+
+async def _is_installed(_: Link, package: str) -> bool:
+    return importlib.util.find_spec(package) is not None
 
 
 async def _import(_: Link, task: tuple[str, str, str]) -> int:

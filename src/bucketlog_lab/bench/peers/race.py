@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import importlib.util
 import random
 import time
 from collections.abc import Callable
@@ -51,7 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser, *default: str) -> None:
 
 def run(harness: BenchHarness, writers: int) -> None:
     if harness.hosts.leads:
-        installed = [name for name in harness.args.peers if importlib.util.find_spec(PEERS[name].package)]
+        installed = [name for name in harness.args.peers if harness.members_have(PEERS[name].package)]
         harness.record.notes["peers"] = {name: _race(harness, name, writers) for name in installed}
     harness.hosts.exchange()
 

@@ -5,7 +5,6 @@ Each system runs with its default polling, then at each given interval. All of i
 
 import argparse
 import asyncio
-import importlib.util
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -31,7 +30,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def measure(harness: BenchHarness) -> None:
-    systems = ["bucketlog", *(["slatedb"] if importlib.util.find_spec("slatedb") else [])]
+    systems = ["bucketlog", *(["slatedb"] if harness.members_have("slatedb") else [])]
     intervals = [None, *harness.args.intervals]
     harness.record.notes["rows"] = [_run(harness, system, interval) for interval in intervals for system in systems]
 

@@ -4,9 +4,11 @@ import argparse
 
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.layout import CLOUD, Layout
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
+from bucketlog_lab.bench.trial import Scenario, run_trial
 from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
 
@@ -20,7 +22,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def measure(harness: BenchHarness) -> None:
     limit = harness.args.head_writes_per_s
     faults = [Fault("rate_limit", method="PUT", prefix=f"{harness.url}/head", per_second=limit)] if limit else []
-    closed_loop.run(harness, harness.args.writers, closed_loop.commit_blindly, faults=faults)
+    layout = Layout({CLOUD: harness.args.writers})  # as the peers' writers are
+    give_up_s = harness.args.seconds + closed_loop.FINISH_S
+    run_trial(harness, Scenario(layout=layout, act=closed_loop.commit_blindly, faults=faults, give_up_s=give_up_s))
     race.run(harness, harness.args.writers)
 
 

@@ -1,7 +1,7 @@
 """Draws the plots in docs/performance.md. It needs matplotlib.
 
-python benchmarks/plot.py burst OUT.svg LABEL=DIR...    # each DIR holds one run's --out records
-python benchmarks/plot.py faults OUT.svg REPORT         # the output of `chaos report --without ...`
+python tools/plot.py burst OUT.svg LABEL=DIR...    # each DIR holds one run's --out records
+python tools/plot.py faults OUT.svg REPORT         # the output of `chaos report --without ...`
 """
 
 import sys
