@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from waiting import until
 
 import bucketlog
 from bucketlog.jobs.definitions import JobDefinition
@@ -122,3 +123,18 @@ def test_a_thread_that_outlives_its_timeout_is_fenced(db):
     while not (refusals or db.get("late").exists):
         time.sleep(0.05)
     assert refusals
+
+
+def test_a_thread_that_outlives_its_timeout_is_not_joined_by_its_retry(db):
+    events = []
+
+    def slow(job):
+        events.append(("start", job.attempt))
+        if job.attempt == 1:
+            until(lambda: db.jobs.show(job.id).attempts[0].outcome == "timeout")
+            time.sleep(2)  # long enough for the runner to start the retry, if it would
+        events.append(("end", job.attempt))
+
+    db.jobs.submit("job")
+    db.work({"job": JobDefinition(function=slow, timeout=1, retries=1, backoff=0.01)}, concurrency=2, until_idle=True)
+    assert events == [("start", 1), ("end", 1), ("start", 2), ("end", 2)]

@@ -1,6 +1,7 @@
 """One start a lease and one saved result a job, whatever happens to runners and the bucket."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from job_world import outcomes, start_runner, until
@@ -42,7 +43,8 @@ async def test_a_frozen_runner_saves_neither_writes_nor_result(world, starts):
     db, thawed, refusals = (await world.start("director")).db, asyncio.Event(), []
 
     async def stale(job):
-        await thawed.wait()
+        with suppress(asyncio.CancelledError):
+            await thawed.wait()
         try:
             await holder.db.put("stale", 1)
         except (LeaseLost, asyncio.CancelledError) as error:

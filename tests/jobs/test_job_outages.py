@@ -108,6 +108,33 @@ async def test_a_write_that_meets_an_outage_is_saved_once_under_the_next_lease(w
     assert (await db.get("count")).value == 1
 
 
+@pytest.mark.parametrize("outage_s", [3, 100])
+@pytest.mark.parametrize("neighbour_fails", [False, True])
+@virtual
+async def test_a_job_that_ends_does_not_refuse_a_write_that_borrowed_its_fence(world, outage_s, neighbour_fails):
+    db, is_down = (await world.start("director")).db, asyncio.Event()
+
+    async def neighbour(_):
+        await is_down.wait()
+        await asyncio.sleep(1)
+        assert not neighbour_fails
+
+    async def unrelated():
+        await is_down.wait()
+        await holder.db.commit(add={"count": 1})
+
+    await db.jobs.submit("job", "one")
+    holder = await world.start("holder", timeout=300)
+    holder.spawn(holder.db.work({"job": neighbour}, ttl=TTL))
+    writing = holder.spawn(unrelated())
+    await asyncio.sleep(3)
+    asyncio.get_running_loop().call_later(0.1, is_down.set)
+    await fail_for(world, outage_s)
+    await writing
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["failed" if neighbour_fails else "done"]
+    assert (await db.get("count")).value == 1
+
+
 @pytest.mark.parametrize(("attempts", "state_meanwhile"), [(3, "pending"), (1, "lost")])
 @virtual
 async def test_a_job_that_a_watcher_only_gave_up_on_goes_on(world, steps, attempts, state_meanwhile):

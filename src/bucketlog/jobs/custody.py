@@ -19,6 +19,7 @@ from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import Claim, Entry, Stored
 from bucketlog.jobs.model import Attempt
 from bucketlog.leases.acquisition import obtain
+from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeats import Heartbeat
 from bucketlog.leases.holder import Lease
@@ -95,7 +96,7 @@ class Custody:
             stored, extra = await ending(standing)
             request = ledger.joined(extra, ledger.transition(standing.entry, stored, ""))
             try:
-                await self._commit_end(standing, request, needs_lease=stored.state == "done")
+                await self._commit_end(standing, request, stored)
             except Conflict as conflict:
                 if refused and refused.expect == request.expect:
                     raise
@@ -112,10 +113,11 @@ class Custody:
     def _note_start(self) -> None:
         self.claim = replace(self.claim, first_generation=self.lease.generation)
 
-    async def _commit_end(self, standing: Standing, request: Request, needs_lease: bool) -> None:
+    async def _commit_end(self, standing: Standing, request: Request, stored: Stored) -> None:
+        """A result needs a live lease, and so do others' writes that have borrowed its fence."""
         if not self.lease.is_lost and standing.grant == self.lease.grant:
             await self.lease.release(request)
-        elif needs_lease:
+        elif stored.state == "done" or (stored.state != "cancelled" and borrowers(self._checkout, self.lease.key)):
             await self.regain()
             raise _TryAgain
         elif standing.grant:

@@ -57,6 +57,7 @@ def report(results: Results) -> JobReport:
     report = JobReport(results, "an outage", ["stopped_max_s", "resumed_p50_s", "resumed_max_s", "peak_requests_per_s"])
     lead, ttl_s = results.lead, results.options["ttl"]
     down, up = (lead.marks[name].time - lead.start for name in ("fault", "healed"))
+    report.require_single_starts()
     stops = [note.at - down for note in report.notes["freeze"]]
     report.add_spread("outage to last step", "stopped", stops)
     if late := sum(seconds > ttl_s for seconds in stops):
