@@ -27,6 +27,7 @@ from bucketlog.errors import (
     NotRestored,
     OutcomeUnknown,
     Unavailable,
+    Unfinished,
 )
 from bucketlog.log.doubts import write_ids
 from bucketlog.protocol.numbers import ExactFloat
@@ -98,6 +99,7 @@ __all__ = [
     "Transacted",
     "Transaction",
     "Unavailable",
+    "Unfinished",
     "Verification",
     "View",
     "WorkControl",

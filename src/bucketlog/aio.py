@@ -19,6 +19,7 @@ from bucketlog.errors import (
     NotRestored,
     OutcomeUnknown,
     Unavailable,
+    Unfinished,
 )
 from bucketlog.log.doubts import write_ids
 
@@ -37,6 +38,7 @@ __all__ = [
     "NotRestored",
     "OutcomeUnknown",
     "Unavailable",
+    "Unfinished",
     "init",
     "join",
     "open",

@@ -51,6 +51,10 @@ class OutcomeUnknown(Error):
         self.id = id
 
 
+class Unfinished(Error):
+    """An operation of several steps failed after some had taken effect. The message says which, and how to finish."""
+
+
 class CannotStart(Error):
     """A command could not be started here, so none of it ran."""
 

@@ -177,12 +177,16 @@ class Audit:
         results = grouped([c for c in self.by_op["result"] if c["id"] in self.landed], lambda call: call["fence"][0])
         submitted = {job["id"] for id in self.landed for job in self.writes[id].get("txn", {}).get("submit", [])}
         self.require(submitted == {job[0] for job in self.jobs}, "ledger differs from what was submitted")
+        rewinds = [(call["to"], self.landed[call["id"]]) for call in self.by_op["rewind"] if call["id"] in self.landed]
+        undone = [id for id, number in self.landed.items() if any(to < number < at for to, at in rewinds)]
+        undone = {job["id"] for id in undone for job in self.writes[id].get("txn", {}).get("submit", [])}
         for id, name, state, attempts in self.jobs:
             generations = [start["generation"] for start in starts[id]]
             self.require(len(set(generations)) == len(generations), "started twice on one lease", id)
             self.require(set(generations) <= set(attempts), "start that the ledger lacks", id)
             self.require(len(attempts) <= (1 if name == "once" else 3), "too many attempts", id)
             self.require(len(results[id]) == (state == "done"), "results do not fit the state", id, state)
-            self.require(state in ("done", "lost", "failed"), "job never ended", id, state)
+            has_ended = state in ("done", "lost", "failed") or (state == "cancelled" and id in undone)
+            self.require(has_ended, "job never ended", id, state)
             for result in results[id]:
                 self.require(result["fence"][1] == max(attempts), "finished job started", id)

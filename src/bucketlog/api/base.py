@@ -4,7 +4,7 @@ import asyncio
 import inspect
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial, wraps
 from queue import Empty, SimpleQueue
@@ -98,13 +98,6 @@ class LoopThread:
             if isinstance(work, Coroutine):
                 work.close()
             raise
-
-    def iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
-        try:
-            while True:
-                yield self.run(anext(items))
-        except StopAsyncIteration:
-            return
 
     def close(self, last_work: Callable[[], Awaitable[None]] | None = None) -> None:
         """Any number of threads may call it. In a forked child there is nothing to close."""
@@ -216,15 +209,5 @@ def blocking(
     @wraps(method)
     def call(self: BlockingBase, /, *args: P.args, **kwargs: P.kwargs) -> T:
         return self._thread.run(method(self._inner, *args, **kwargs))
-
-    return call
-
-
-def blocking_iterator(
-    method: Callable[Concatenate[Any, P], AsyncIterator[T]],
-) -> Callable[Concatenate[BlockingBase, P], Iterator[T]]:
-    @wraps(method)
-    def call(self: BlockingBase, /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
-        return self._thread.iterate(method(self._inner, *args, **kwargs))
 
     return call

@@ -2,13 +2,14 @@
 
 import asyncio
 from asyncio import Task
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
-from contextlib import aclosing, suppress
+from collections.abc import Awaitable, Callable, Generator
+from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING, Any, Self, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, Self
 
-from bucketlog.api.base import AsyncBase, BlockingBase, LoopThread, blocking
+from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Record
+from bucketlog.api.streams import AsyncStream, Stream, blocking_stream
 from bucketlog.errors import Corrupt, InvalidInput
 from bucketlog.log.signals import retrieve_failure
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_commit_number, require_limit
@@ -20,39 +21,15 @@ if TYPE_CHECKING:
     from bucketlog.upkeep.history.feed import Feed
 
 
-class LogOptions(TypedDict, total=False):
-    key: str | None  # only the commits that changed this key
-    limit: int | None
-    after: int | None  # every commit after this one, oldest first
-    oldest_first: bool  # from the oldest commit that is kept
-    system: bool  # also the commits that touch only leases and jobs
+class AsyncWatch(AsyncStream[Event]):
+    """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
 
-
-class _Place:
-    """Hands out a feed's batches one event at a time."""
-
-    def __init__(self, commit: int | None) -> None:
-        self.commit = commit  # every change up to here has been yielded: resume with `after=feed.commit`
-        self._left: list[Event] = []  # last first
-        self._complete_through = commit
-
-    def _fill(self, batch: tuple[list[Event], int]) -> None:
-        self._left, self._complete_through = batch[0][::-1], batch[1]
-        if not self._left:
-            self.commit = self._complete_through
-
-    def _take(self) -> Event:
-        event = self._left.pop()
-        if not self._left:
-            self.commit = self._complete_through
-        elif self._left[-1].commit != event.commit:
-            self.commit = event.commit
-        return event
-
-
-class AsyncWatch(_Place):
-    def __init__(self, start: Callable[[int | Position], "Feed"], after: "int | Position | Task[Position]") -> None:
-        super().__init__(None)
+    def __init__(
+        self, database: AsyncBase, start: Callable[[int | Position], "Feed"], after: "int | Position | Task[Position]"
+    ) -> None:
+        super().__init__(database)
+        self.commit: int | None = None
+        self._complete_through = 0  # once the batch has been handed out
         self._start = start
         self._after = after
         self._feed: Feed | None = None
@@ -61,17 +38,8 @@ class AsyncWatch(_Place):
         yield from self._started().__await__()
         return self
 
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> Event:
-        while not self._left:
-            if (batch := await self._next_batch()) is None:
-                raise StopAsyncIteration
-            self._fill(batch)
-        return self._take()
-
     async def aclose(self) -> None:
+        await super().aclose()
         if self._feed:
             await self._feed.close()
 
@@ -81,46 +49,63 @@ class AsyncWatch(_Place):
             self._feed, self.commit = self._start(after), after.commit if isinstance(after, Position) else after
         return self._feed
 
-    async def _next_batch(self) -> tuple[list[Event], int] | None:
-        return await (await self._started()).next_batch()
+    async def _next_batch(self) -> list[Event] | None:
+        if (batch := await (await self._started()).next_batch()) is None:
+            return None
+        events, self._complete_through = batch
+        if not events:
+            self.commit = self._complete_through
+        return events
+
+    def _take(self) -> Event:
+        event = super()._take()
+        if not self._left:
+            self.commit = self._complete_through
+        elif self._left[-1].commit != event.commit:
+            self.commit = event.commit
+        return event
 
 
-class Watch(_Place):
-    def __init__(self, inner: AsyncWatch, thread: LoopThread) -> None:
-        super().__init__(inner.commit)
-        self._inner = inner
-        self._thread = thread
+class Watch(Stream[Event]):
+    """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
 
-    def __iter__(self) -> Self:
-        return self
+    _inner: AsyncWatch
 
-    def __next__(self) -> Event:
-        while not self._left:
-            if (batch := self._thread.run(self._inner._next_batch())) is None:
-                raise StopIteration
-            self._fill(batch)
-        return self._take()
-
-    def close(self) -> None:
-        self._thread.run(self._inner.aclose())
+    @property
+    def commit(self) -> int | None:
+        return self._inner.commit
 
 
-class AsyncLog:
+class AsyncLog(AsyncStream[Commit]):
     """Read it with `async for`, or `await` it for a list."""
 
-    def __init__(self, batches: AsyncIterator[list[Commit]]) -> None:
-        self._batches = batches
-
-    async def __aiter__(self) -> AsyncIterator[Commit]:
-        async for commits in self._batches:
-            for commit in commits:
-                yield commit
+    def __init__(
+        self, database: AsyncBase, next_batch: Callable[[], Awaitable[list[Commit] | None]], limit: int | None
+    ) -> None:
+        super().__init__(database)
+        self._read = next_batch
+        self._limit = limit
 
     def __await__(self) -> Generator[Any, None, list[Commit]]:
         async def listed() -> list[Commit]:
-            return [commit async for commit in self]
+            commits = list[Commit]()
+            try:
+                async for commit in self:
+                    commits.append(commit)
+            except BaseException:
+                self._left += commits[::-1]
+                raise
+            return commits
 
         return listed().__await__()
+
+    async def _next_batch(self) -> list[Commit] | None:
+        if self._limit == 0 or (commits := await self._read()) is None:
+            return None
+        if self._limit is not None:
+            commits = commits[: self._limit]
+            self._limit -= len(commits)
+        return commits
 
 
 class AsyncHistory(AsyncBase):
@@ -136,22 +121,31 @@ class AsyncHistory(AsyncBase):
         if through is not None:
             require_commit_number(through, "last commit")
         if after is not None:
-            return AsyncWatch(start, require_commit_number(after, "commit to resume from"))
+            return AsyncWatch(self, start, require_commit_number(after, "commit to resume from"))
         # The feed starts from this call, not from its first read.
         with suppress(Corrupt):
             if view := checkout.fresh_view(self._max_staleness):
-                return AsyncWatch(start, view.position)
+                return AsyncWatch(self, start, view.position)
         syncing = asyncio.create_task(checkout.sync())
         syncing.add_done_callback(retrieve_failure)
-        return AsyncWatch(start, syncing)
+        return AsyncWatch(self, start, syncing)
 
-    def log(self, prefix: str | None = None, **options: Unpack[LogOptions]) -> AsyncLog:
-        """The commits that the bucket keeps, newest first; with a prefix or key, those that changed it."""
+    def log(
+        self,
+        prefix: str | None = None,
+        *,
+        key: str | None = None,
+        limit: int | None = None,
+        after: int | None = None,
+        oldest_first: bool = False,
+        system: bool = False,
+    ) -> AsyncLog:
+        """The commits that the bucket keeps, newest first; with a prefix or key, those that changed it.
+
+        `after` gives every commit after that one, oldest first. `system` adds those that touch only leases and jobs.
+        """
         from bucketlog.upkeep.history.commits import CommitLog
 
-        for name in options.keys() - LogOptions.__optional_keys__:
-            raise TypeError(f"unexpected keyword argument {name!r}")
-        key, limit, after = options.get("key"), options.get("limit"), options.get("after")
         keys = key_range(prefix) if prefix else None
         if key is not None:
             if prefix:
@@ -160,9 +154,9 @@ class AsyncHistory(AsyncBase):
         require_limit(limit)
         if after is not None:
             require_commit_number(after, "commit")
-        log = CommitLog(self._checkout, keys, options.get("system", False))
-        is_forwards = after is not None or options.get("oldest_first")
-        return AsyncLog(_limited(log.oldest_first(after) if is_forwards else log.newest_first(), limit))
+        is_forwards = after is not None or oldest_first
+        log = CommitLog(self._checkout, keys, system, after, is_forwards)
+        return AsyncLog(self, log.next_batch, limit)
 
     async def get_at(self, key: str, commit: int) -> Record:
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
@@ -193,17 +187,5 @@ class History(BlockingBase):
 
         return Watch(self._thread.run(start()), self._thread)
 
-    def log(self, prefix: str | None = None, **options: Unpack[LogOptions]) -> Iterator[Commit]:
-        """The commits that the bucket keeps, newest first; with a prefix or key, those that changed it."""
-        batches = self._thread.iterate(self._inner.log(prefix, **options)._batches)
-        return (commit for commits in batches for commit in commits)
-
+    log = blocking_stream(AsyncHistory.log)
     get_at = blocking(AsyncHistory.get_at)
-
-
-async def _limited(rounds: AsyncGenerator[list[Commit], None], limit: int | None) -> AsyncIterator[list[Commit]]:
-    async with aclosing(rounds):
-        while limit != 0 and (commits := await anext(rounds, None)) is not None:
-            if commits := commits[:limit]:
-                yield commits
-                limit = None if limit is None else limit - len(commits)

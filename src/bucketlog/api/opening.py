@@ -2,10 +2,11 @@
 
 import math
 import os
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing
+from functools import wraps
 from pathlib import Path
-from typing import TypedDict, TypeVar, Unpack
+from typing import Any, ParamSpec, TypedDict, TypeVar, Unpack
 
 from bucketlog.api.base import LoopThread
 from bucketlog.api.database import AsyncDatabase, Database
@@ -14,15 +15,15 @@ from bucketlog.api.results import Position
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
-from bucketlog.errors import InvalidInput, NotRestored
+from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
 from bucketlog.log.checkout import DEFAULT_TIMEOUT_S, Checkout
-from bucketlog.log.folder import FOLDER_NAME, find_folder, read_membership
+from bucketlog.log.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
 from bucketlog.log.progress import Progress
 from bucketlog.log.remote import Remote
-from bucketlog.log.replica import NOT_RESTORED
 from bucketlog.protocol.documents import is_number
 
 T = TypeVar("T")
+P = ParamSpec("P")
 Location = str | os.PathLike[str]
 
 
@@ -32,41 +33,44 @@ class Connection(TypedDict, total=False):
     bucket: Bucket  # in place of S3, for simulations
 
 
-class JoinOptions(Connection, total=False):
-    set_aside: bool  # move records that the log lacks to `.bucketlog.aside-N`, instead of refusing
-    progress: Progress | None  # called with the bytes restored so far, and in all
-    limit_download: float | None  # bytes a second
-
-
-class OpenOptions(Connection, total=False):
-    follow: bool  # False makes no request unasked: no polling and no upkeep
-    poll_interval: float  # seconds; a large or throttled fleet stretches it as it does the default of 1
-
-
-async def init_async(url: str, path: Location = ".", **options: Unpack[Connection]) -> Position:
+async def init_async(url: str, path: Location = ".", **connection: Unpack[Connection]) -> Position:
     """Create a store, and make `path` a checkout of it."""
     from bucketlog.log.membership import create_store, join_store
 
-    async with connected(url, options) as remote:
-        await create_store(remote, _folder(path))
-        return Position.of(await join_store(remote, _folder(path)))
+    shadow_outer_checkout(folder := _folder(path))
+    async with _connected(url, connection) as remote:
+        await create_store(remote, folder)
+        try:
+            return Position.of(await join_store(remote, folder))
+        except Error as error:
+            advice = f"Run `bucketlog join {url}` to finish."
+            raise Unfinished(
+                f"The store was created, but not its checkout: {without_advice(error)}. {advice}"
+            ) from error
 
 
-async def join_async(url: str, path: Location = ".", **options: Unpack[JoinOptions]) -> Position:
-    """Make `path` a current checkout of the store. Run again, it resumes."""
+async def join_async(
+    url: str,
+    path: Location = ".",
+    *,
+    set_aside: bool = False,
+    progress: Progress | None = None,
+    limit_download: float | None = None,
+    **connection: Unpack[Connection],
+) -> Position:
+    """Make `path` a current checkout of the store. Run again, it resumes.
+
+    `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
+    with the bytes restored so far, and in all. `limit_download` is in bytes a second.
+    """
     from bucketlog.log.membership import join_store
 
-    if (limit := options.get("limit_download")) is not None:
-        require_positive(limit, "limit_download")
-    async with connected(url, options) as remote:
-        position = await join_store(
-            remote,
-            _folder(path),
-            set_aside=options.get("set_aside", False),
-            progress=options.get("progress"),
-            limit_bytes_per_s=limit,
-        )
-    return Position.of(position)
+    shadow_outer_checkout(folder := _folder(path))
+    if limit_download is not None:
+        require_positive(limit_download, "limit_download")
+    async with _connected(url, connection) as remote:
+        joining = join_store(remote, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
+        return Position.of(await joining)
 
 
 class Opening(Pending[AsyncDatabase]):
@@ -78,61 +82,75 @@ class Opening(Pending[AsyncDatabase]):
         await self._database.close()
 
 
-def open_async(path: Location = ".", max_staleness: float | None = 5.0, **options: Unpack[OpenOptions]) -> Opening:
-    """Open the checkout in or above `path`, and follow the log until it is closed.
+def open_async(
+    path: Location = ".",
+    max_staleness: float | None = 5.0,
+    *,
+    follow: bool = True,
+    poll_interval: float = 1.0,
+    **connection: Unpack[Connection],
+) -> Opening:
+    """Open the checkout in or above `path`, and follow the log until it is closed, or nothing refers to it.
 
     Reads are local while the bucket has confirmed the copy within `max_staleness` seconds, and otherwise catch up
-    first or raise. 0 makes every read current, and None allows offline reads.
+    first or raise. 0 makes every read current, and None allows offline reads. With `follow=False` it makes no request
+    unasked: no polling and no upkeep. A large or throttled fleet stretches `poll_interval`, which is in seconds.
     """
 
     async def start() -> AsyncDatabase:
         if max_staleness is not None and max_staleness != 0:
             require_positive(max_staleness, "max_staleness")
-        require_positive(poll_interval := options.get("poll_interval", 1.0), "poll_interval")
-        folder = find_folder(path)
-        membership = read_membership(folder)
-        if membership is None:
-            raise NotRestored(NOT_RESTORED)
-        remote = _remote(membership.url, options)
+        require_positive(poll_interval, "poll_interval")
+        folder, membership = open_folder(path)
+        remote = _remote(membership.url, connection)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), remote)
         checkout.follower.interval_s = poll_interval
         database = AsyncDatabase(checkout, max_staleness)
-        if options.get("follow", True):
+        if follow:
             checkout.follow()
-            checkout.in_background(database._keep_up_the_store())
+            database._start_upkeep()
         return database
 
     return Opening(start)
 
 
-def init(url: str, path: Location = ".", **options: Unpack[Connection]) -> Position:
-    """Create a store, and make `path` a checkout of it."""
-    return run_once(init_async(url, path, **options))
+def run_once(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
+    """The blocking form of an async function."""
+
+    @wraps(function)
+    def call(*args: P.args, **kwargs: P.kwargs) -> T:
+        with closing(LoopThread()) as thread:
+            return thread.run(function(*args, **kwargs))
+
+    call.__name__ = call.__qualname__ = function.__name__.removesuffix("_async")
+    return call
 
 
-def join(url: str, path: Location = ".", **options: Unpack[JoinOptions]) -> Position:
-    """Make `path` a current checkout of the store. Run again, it resumes."""
-    return run_once(join_async(url, path, **options))
+init = run_once(init_async)
+join = run_once(join_async)
 
 
-def open(path: Location = ".", max_staleness: float | None = 5.0, **options: Unpack[OpenOptions]) -> Database:
+def open(
+    path: Location = ".",
+    max_staleness: float | None = 5.0,
+    *,
+    follow: bool = True,
+    poll_interval: float = 1.0,
+    **connection: Unpack[Connection],
+) -> Database:
     """The blocking form of `bucketlog.aio.open`."""
+    opening = open_async(path, max_staleness, follow=follow, poll_interval=poll_interval, **connection)
     thread = LoopThread()
     try:
-        return Database(thread.run(open_async(path, max_staleness, **options)), thread)
+        return Database(thread.run(opening), thread)
     except BaseException:
         thread.close()
         raise
 
 
-def run_once(work: Awaitable[T]) -> T:
-    with closing(LoopThread()) as thread:
-        return thread.run(work)
-
-
 @asynccontextmanager
-async def connected(url: str, options: Connection) -> AsyncIterator[Remote]:
-    remote = _remote(url, options)
+async def _connected(url: str, connection: Connection) -> AsyncIterator[Remote]:
+    remote = _remote(url, connection)
     try:
         yield remote
     finally:
@@ -144,13 +162,13 @@ def require_positive(number: object, name: str) -> None:
         raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
 
 
-def _remote(url: str, options: Connection) -> Remote:
-    for name in options.keys() - JoinOptions.__optional_keys__ - OpenOptions.__optional_keys__:
+def _remote(url: str, connection: Connection) -> Remote:
+    for name in connection.keys() - Connection.__optional_keys__:
         raise TypeError(f"unexpected keyword argument {name!r}")
-    require_positive(timeout := options.get("timeout", DEFAULT_TIMEOUT_S), "timeout")
-    env = options.get("environment") or Environment()
+    require_positive(timeout := connection.get("timeout", DEFAULT_TIMEOUT_S), "timeout")
+    env = connection.get("environment") or Environment()
     env.author()  # a bad one is refused before anything is written
-    return Remote(options.get("bucket") or S3Bucket(url, env), env, timeout)
+    return Remote(connection.get("bucket") or S3Bucket(url, env), env, timeout)
 
 
 def _folder(path: Location) -> Path:

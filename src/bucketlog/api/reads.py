@@ -4,8 +4,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from functools import partial
 from typing import Any, Generic, TypedDict, TypeVar, Unpack
 
-from bucketlog.api.base import AsyncBase, BlockingBase, blocking, blocking_iterator
+from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Position, Record
+from bucketlog.api.streams import AsyncStream, blocking_stream
 from bucketlog.api.views import Scan, View, read_record
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local import copy
@@ -43,6 +44,19 @@ class PendingScan(Pending[Scan]):
             yield record
 
 
+class _Positions(AsyncStream[Position]):
+    _shown: int | None = None
+
+    async def _next_batch(self) -> list[Position]:
+        checkout = self._database._checkout
+        max_staleness = self._database._max_staleness if self._shown is None else None
+        position = await checkout.read(lambda view: view.position, max_staleness)
+        while position.commit == self._shown:
+            position = await checkout.wait_for_round(position.round)
+        self._shown = position.commit
+        return [Position.of(position)]
+
+
 class AsyncReads(AsyncBase):
     @property
     def position(self) -> Position:
@@ -78,14 +92,9 @@ class AsyncReads(AsyncBase):
             position = await checkout.wait_for_round(position.round, remaining_s)
         return Position.of(position)
 
-    async def follow(self) -> AsyncIterator[Position]:
+    def follow(self) -> AsyncStream[Position]:
         """The position now, and then each time that the local copy shows a later commit."""
-        checkout = self._checkout
-        position = await checkout.read(lambda view: view.position, self._max_staleness)
-        while True:
-            yield Position.of(shown := position)
-            while position.commit == shown.commit:
-                position = await checkout.wait_for_round(position.round)
+        return _Positions(self)
 
     async def _read(self, reader: Callable[[View], T]) -> T:
         checkout = self._checkout
@@ -114,7 +123,7 @@ class Reads(BlockingBase):
         return self._read(lambda view: View(view, self._inner._checkout.note_damage))
 
     sync = blocking(AsyncReads.sync)
-    follow = blocking_iterator(AsyncReads.follow)
+    follow = blocking_stream(AsyncReads.follow)
 
     def _read(self, reader: Callable[[copy.View], T]) -> T:
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""

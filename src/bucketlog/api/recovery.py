@@ -4,12 +4,13 @@ from typing import Unpack
 
 from bucketlog.api.base import checkout_of
 from bucketlog.api.opening import Connection, Location, open_async, run_once
+from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_message
 from bucketlog.upkeep.reports import Recovery
 
 
 async def recover_async(
-    path: Location = ".", *, dry_run: bool = False, message: str = "", **options: Unpack[Connection]
+    path: Location = ".", *, dry_run: bool = False, message: str = "", **connection: Unpack[Connection]
 ) -> Recovery:
     """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 
@@ -18,12 +19,9 @@ async def recover_async(
     from bucketlog.upkeep.resets.recovery import recover
 
     require_message(message)
-    async with open_async(path, None, follow=False, **options) as database:
-        return await recover(checkout_of(database), message, dry_run)
+    async with open_async(path, None, follow=False, **connection) as db:
+        checkout = checkout_of(db)
+        return await recover(checkout, message, dry_run, ambient_fences(checkout))
 
 
-def recover(
-    path: Location = ".", *, dry_run: bool = False, message: str = "", **options: Unpack[Connection]
-) -> Recovery:
-    """The blocking form of `bucketlog.aio.recover`."""
-    return run_once(recover_async(path, dry_run=dry_run, message=message, **options))
+recover = run_once(recover_async)

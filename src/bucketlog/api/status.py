@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.errors import Diverged, Unavailable
+from bucketlog.log.kept import kept_copies
 from bucketlog.protocol.head import Head
 
 State = Literal["current", "offline", "unreachable", "diverged"]
@@ -19,6 +20,7 @@ class BucketStatus(Struct, frozen=True):
     combining: bool  # whether writers post to a combiner, rather than each replace `head`
     writers: int  # that the combiner has heard from lately
     poll_s: float  # how often an awake checkout asks for news
+    history_s: float  # how much history the store keeps
 
     @classmethod
     def of(cls, head: Head) -> "BucketStatus":
@@ -31,6 +33,7 @@ class BucketStatus(Struct, frozen=True):
             combining=bool(head.traffic.combiner),
             writers=head.traffic.crowd,
             poll_s=index.poll_s,
+            history_s=index.history_s,
         )
 
 
@@ -46,6 +49,7 @@ class Status(Struct, frozen=True):
     changed_at: float  # Unix seconds, by the bucket's clock
     disk_bytes: int
     bucket: BucketStatus | None  # None unless the state is "current"
+    kept_copies: list[str]  # of earlier states that were too old to compare with the log
 
 
 class AsyncHealth(AsyncBase):
@@ -77,6 +81,7 @@ class AsyncHealth(AsyncBase):
             changed_at=held.position.time,
             disk_bytes=checkout.local.disk_bytes(),
             bucket=bucket,
+            kept_copies=list(map(str, kept_copies(checkout.folder))),
         )
 
 

@@ -1,6 +1,6 @@
 """Every command and option. Parsing, help and completion are all made from these tables."""
 
-from bucketlog.cli.options import Command, Option, address, byte_rate, count, positive_seconds, seconds
+from bucketlog.cli.options import Command, Option, address, byte_rate, count, positive_seconds, seconds, span
 
 GLOBAL_OPTIONS = [
     Option("-C --directory DIR", "use the checkout in or above DIR [BUCKETLOG_DIR]"),
@@ -252,10 +252,9 @@ _UPKEEP = [
         "upkeep.collect",
         "Delete the objects that the kept history does not need",
         _DRY_RUN,
-        Option(
-            "--keep-history TIME", "keep this much history, such as 7d, instead of the store's setting", type=seconds
-        ),
+        Option("--keep-history TIME", "keep this much history, such as 7d, instead of the store's setting", type=span),
         Option("--remember", "make --keep-history the store's setting"),
+        _YES,
     ),
     Command(
         "verify",

@@ -45,6 +45,13 @@ def positive_seconds(text: str) -> float:
     return amount
 
 
+def span(text: str) -> float:
+    """Where a bare number could be taken for days as easily as for seconds."""
+    if (amount := _amount(text, _SECONDS, "a time such as 2h or 14d")) and text[-1].lower() not in _SECONDS:
+        raise ArgumentTypeError(f"give a unit, such as {text}d for days or {text}s for seconds")
+    return amount
+
+
 def byte_rate(text: str) -> float:
     if not (amount := _amount(text, _BYTES, "bytes a second, such as 500000, 800K or 20M")):
         raise ArgumentTypeError("expected more than 0 bytes a second")

@@ -1,7 +1,7 @@
 """The local copy, as the layers above see it. Any number of threads and processes may use one at once."""
 
 import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
@@ -21,6 +21,7 @@ from bucketlog.local.pools import DOWNLOADS
 from bucketlog.local.runs import require_digest, tables_digest
 from bucketlog.local.shelf import SHELVES, Shelf, has_sealed_shelf
 from bucketlog.local.state import Confirmation, State, Status
+from bucketlog.local.stopping import Stopped
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
@@ -37,10 +38,12 @@ _ROUNDS_PER_WRITE: Final = 256  # bounds how long the database's lock is held
 
 
 class LocalCopy:
-    def __init__(self, folder: Path, env: Environment) -> None:
+    def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
+        """Given a store, it raises `Diverged` if the folder is ever found to hold another."""
         self.folder = folder.absolute()
         self.env = env
-        self.files = Files(self.folder, env)
+        self.files = Files(self.folder, env, store_id)
+        self.history_round: Callable[[], int] = lambda: 0  # where the store's history begins, as far as is known
         self.debts = Debts(self.folder)
         self._tidier = Tidier(self.files, self._state)
         self._database = self.files.database
@@ -199,12 +202,17 @@ class LocalCopy:
     def needs_tidying(self) -> bool:
         """Judged by the state as this process last saw it."""
         state = self._database.last_state or self._state()
-        return state is not None and self._tidier.is_due(state)
+        return state is not None and self._tidier.is_due(state, self.history_round())
 
     def tidy(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if self._state() and not self.files.closed.is_set():
-            self._tidier.tidy(quick, self._has_large_index())
+            self._tidier.tidy(quick, self._has_large_index(), self.history_round())
+
+    def purge(self) -> None:
+        """Slow. Leave no byte of the records that the store's history no longer holds."""
+        with suppress(Stopped):
+            self._tidier.purge(self.history_round(), quick=False)
 
     def _has_large_index(self) -> bool:
         newest = self._newest
@@ -229,6 +237,23 @@ class LocalCopy:
         self.files.consistently(
             lambda state: require_digest(tables_digest(self.files.tables(state)), state.base.digest)
         )
+
+    def duplicate(self, folder: Path) -> Position:
+        """Make a second copy there, which shares this one's tables. Gives the position at which it stands."""
+
+        def build(state: State) -> Position:
+            tables, tail = self.files.tables(state), Rounds()
+            for rounds in self.files.tail(state.base, state.position):
+                tail.extend(rounds)
+            with closing(Files(folder, self.env)) as files:
+                parts, runs = files.new_shelf().seal(tables.parts), files.new_shelf().seal(tables.runs)
+                twin = State(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
+                files.database.create()
+                files.database.swap(None, twin, tail)
+                files.database.make_durable()
+            return state.position
+
+        return self.files.consistently(build)
 
     def disk_bytes(self) -> int:
         """Counts a file once however many links it has, here or in the machine's cache."""

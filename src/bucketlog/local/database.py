@@ -13,7 +13,7 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt, DiskError
+from bucketlog.errors import Corrupt, DiskError, Diverged
 from bucketlog.local.connection import WAL_BYTES, Connection, create_database
 from bucketlog.local.disk import damaged, disk_errors, entries, require_room, sync, try_lock
 from bucketlog.local.shelf import Shelf
@@ -57,7 +57,8 @@ def _encode(state: State | None) -> bytes:
 
 
 class Database:
-    def __init__(self, folder: Path, env: Environment) -> None:
+    def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
+        self._store_id = store_id
         self._folder = folder
         self._env = env
         self.path = folder / STATE_FOLDER / _FILE
@@ -152,6 +153,11 @@ class Database:
                 state = None if data == _NEVER_RESTORED else unpack(unwrap_first(Kind.LOCAL_STATE, data).payload, State)
             except Corrupt as error:
                 raise damaged(f"{self.path}: {error}") from error
+            if state and self._store_id not in (None, state.position.store_id):
+                raise Diverged(
+                    f"{self._folder} now holds store {state.position.store_id.hex()}, which is not the one that it "
+                    "was opened for. Open it again, or run `bucketlog join URL`."
+                )
             self._decoded = data, state
         return state
 
@@ -225,6 +231,19 @@ class Database:
                 return int(last_round)
             size += row_bytes or 0
         return oldest
+
+    def last_round_stored_with(self, round: int) -> int:
+        """Rounds are forgotten a row at a time."""
+        rows = self._reader.run("SELECT min(last_round) FROM rounds WHERE last_round >= ?", (round,))
+        return int(rows[0][0] or round) if rows else round
+
+    def erase_free_space(self) -> bool:
+        """Deleted rows stay in free pages and in the write-ahead log. False if a reader held on to the log."""
+        with closing(Connection(self.path, "rw")) as own:
+            own.run("VACUUM")
+            own.run("PRAGMA busy_timeout = 50")  # appends wait for this, and give up after a second
+            result = own.run("PRAGMA wal_checkpoint(TRUNCATE)")
+        return bool(result and not result[0][0])
 
     def make_durable(self) -> None:
         with disk_errors(self._wal), suppress(FileNotFoundError):

@@ -20,10 +20,10 @@ T = TypeVar("T")
 
 
 class Files:
-    def __init__(self, folder: Path, env: Environment) -> None:
+    def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
         self.folder = folder
         self.env = env
-        self.database = Database(folder, env)
+        self.database = Database(folder, env, store_id)
         self.closed = threading.Event()
         self._open: dict[str, list[Table]] = {}  # replaced, never changed, so that threads need no lock
 

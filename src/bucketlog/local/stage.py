@@ -37,6 +37,7 @@ class Stage:
         if not self._awaits_reset and total_digest(self.wanted) != snapshot.position.digest:
             raise _bad_snapshot()
         self.position = snapshot.position
+        self._snapshot_round = snapshot.position.round
         self._parts_shelf, self._runs_shelf = self._files.new_shelf(), self._files.new_shelf()
         self._parts: dict[PartRef, Table] = {}
         self._runs: list[Table] = []
@@ -176,6 +177,9 @@ class Stage:
                     return False
                 sizes = {"tail_changes": later.change_count, "tail_bytes": later.expanded_bytes}
                 state = replace(held, parts=state.parts, runs=state.runs, base=self.position, **sizes)
+            folded = self._snapshot_round
+            purged = held.purged_round if held else min([folded, *(frame.round - 1 for frame in recent[:1])])
+            state = replace(state, folded_round=folded, purged_round=min(purged, folded))
             added = Rounds([*recent, *later.frames], later.attachments)
             state = state.confirmed(confirmation, boot_id)
             may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it

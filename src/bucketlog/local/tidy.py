@@ -1,12 +1,13 @@
 """Moves changes down the stack: from the tail into a run, from runs into larger runs, and into the parts.
 
 Each step builds beside the live files and swaps the state, so two processes may tidy at once.
-The lock only saves them the work.
+The lock only saves them the work. It also purges the files of what the store's history no longer holds.
 """
 
 import os
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ _OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so i
 _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
 _SWEEP_AGAIN_S: Final = 30.0
+_QUICK_FOLD_BYTES: Final = 16 << 20
 
 
 class Tidier:
@@ -44,7 +46,7 @@ class Tidier:
         self._files = files
         self._tuning = files.env.tuning
         self._sweep_at: float | None = None
-        self._ask_at = 0.0
+        self._ask_at = self._purge_at = 0.0
 
     def _jitter(self, shelf_name: str) -> float:
         """From 0.6 to 1, so that a fleet does not tidy in step. A shelf's name is random, and shared by processes."""
@@ -58,17 +60,18 @@ class Tidier:
             (state.position.round - state.base.round) / tuning.tail_rounds,
         ) / self._jitter(state.runs)
 
-    def is_due(self, state: State) -> bool:
+    def is_due(self, state: State, history_round: int) -> bool:
         now = self._files.env.now()
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
-        return can_flush or can_sweep or self._files.database.needs_checkpoint()
+        can_purge = state.purged_round < history_round <= state.position.round and now >= self._purge_at
+        return can_flush or can_sweep or can_purge or self._files.database.needs_checkpoint()
 
     def sweep(self) -> None:
         self._unpin_old_files()
         self._sweep_at = None if self._files.sweep() else self._files.env.now() + _SWEEP_AGAIN_S
 
-    def tidy(self, quick: bool, is_indexed: bool) -> None:
+    def tidy(self, quick: bool, is_indexed: bool, history_round: int) -> None:
         files = self._files
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)
@@ -82,12 +85,45 @@ class Tidier:
                         is_overdue = len(files.consistently(files.tables).runs) >= _OVERDUE_RUNS
                         if is_overdue or (lock and not quick):
                             files.consistently(self._compact)
+                if lock:
+                    self.purge(history_round, quick)
                 self.sweep()
                 if files.database.needs_checkpoint():
                     files.database.checkpoint()
         finally:
             if lock:
                 lock.close()
+
+    def purge(self, history_round: int, quick: bool) -> None:
+        """Leave no byte of what was deleted or replaced up to that round. If it cannot yet, a later `tidy` does."""
+        files, database = self._files, self._files.database
+        if not (state := files.state()).purged_round < history_round <= state.position.round:
+            return
+        self._purge_at = files.env.now() + _SWEEP_AGAIN_S
+        if state.folded_round < history_round:
+            if quick and self._tables_bytes() > _QUICK_FOLD_BYTES:
+                return
+            while files.state().base.round < state.position.round:
+                raise_if_stopped(files.closed)
+                files.consistently(self._flush)
+            files.consistently(partial(self._fold, is_wanted=True))
+        self._unpin_old_files()
+        if (state := files.state()).folded_round < history_round or not files.sweep():
+            return
+        remove_tree(files.folder / DOWNLOADS)
+        if cache := machine_cache(files.env, files.folder):
+            cache.trim(0)
+        forget_through = min(state.base.round, database.last_round_stored_with(history_round))
+        while not database.swap(state := files.state(), state, forget_through=forget_through):
+            raise_if_stopped(files.closed)
+        if database.erase_free_space():
+            while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
+                raise_if_stopped(files.closed)
+            self._purge_at = 0.0
+
+    def _tables_bytes(self) -> int:
+        tables = self._files.consistently(self._files.tables)
+        return sum(table.ref.size for table in (*tables.parts, *tables.runs))
 
     def _turn_to_flush(self, overdue: float) -> Claim | None:
         """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores."""
@@ -129,22 +165,28 @@ class Tidier:
 
     def _compact(self, state: State) -> None:
         files, tables = self._files, self._files.tables(state)
-        if turn := self._turn_to_fold(state, tables):
-            with closing(turn):
-                shelf = files.new_shelf()
-                parts = fold(shelf, tables, files.closed)
-            require_digest(tables_digest(Tables(parts)), tables_digest(tables))
-            self._replace_runs(state, tables.runs, [], shelf.seal(parts))
-        elif (first := first_to_merge(tables.runs, self._tuning)) is not None:
+        if not self._fold(state) and (first := first_to_merge(tables.runs, self._tuning)) is not None:
             beneath = Tables(tables.parts, tables.runs[:first])
             merged = merged_run(files.new_shelf(), beneath, tables.runs[first:], files.closed)
-            self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts)
+            self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
 
-    def _turn_to_fold(self, state: State, tables: Tables) -> Claim | None:
+    def _fold(self, state: State, *, is_wanted: bool = False) -> bool:
+        """False if it is not due, or must wait."""
+        files, tables = self._files, self._files.tables(state)
+        if (turn := self._turn_to_fold(state, tables, is_wanted)) is None:
+            return False
+        with closing(turn):
+            shelf = files.new_shelf()
+            parts = fold(shelf, tables, files.closed)
+        require_digest(tables_digest(Tables(parts)), tables_digest(tables))
+        self._replace_runs(state, tables.runs, [], shelf.seal(parts), state.base.round)
+        return True
+
+    def _turn_to_fold(self, state: State, tables: Tables, is_wanted: bool) -> Claim | None:
         """A fold can wait: for room to spare, and for the machine's other checkouts to finish theirs."""
         env, folder = self._files.env, self._files.folder
         fullness = fold_fullness(tables, self._tuning) / self._jitter(state.parts)
-        if fullness < 1:
+        if fullness < 1 and not is_wanted:
             return None
         self.sweep()  # a fold that was killed may have left as much again
         with disk_errors(folder):
@@ -153,7 +195,9 @@ class Tidier:
         cache = machine_cache(env, folder) if fullness < _OVERDUE else None
         return cache.claim("fold") if cache else Claim(folder, None)
 
-    def _replace_runs(self, began: State, old: Sequence[Table], new: Sequence[Table], parts: str) -> None:
+    def _replace_runs(
+        self, began: State, old: Sequence[Table], new: Sequence[Table], parts: str, folded_round: int
+    ) -> None:
         """Runs that another process has added meanwhile stay on top."""
         files = self._files
         while (state := files.state()).parts == began.parts:
@@ -163,5 +207,5 @@ class Tidier:
             shelf = files.new_shelf()
             name = shelf.seal([*new, *runs[len(old) :]])
             while (now := files.state()).shelves == state.shelves:
-                if files.database.swap(now, replace(now, parts=parts, runs=name)):
+                if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
                     return

@@ -8,7 +8,7 @@ from functools import partial
 from bucketlog.errors import Corrupt, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.log.progress import Progress
-from bucketlog.log.remote import Remote
+from bucketlog.log.remote import Remote, logger
 from bucketlog.log.rounds import read_attachments, read_rounds
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
@@ -73,16 +73,50 @@ class CatchUp:
         )
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
-        """Before a copy is replaced, make sure that it holds nothing that the log lacks."""
-        if divergence.require_ancestor(held, head):
+        """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
+        if await self._is_in_history(held, head):
             return
+        if not is_damaged:
+            await self._require_own_digest()
+        if not await self._is_remembered(held, head):
+            try:
+                await self.keep_copy()
+            except Corrupt:
+                if not is_damaged:
+                    raise
+
+    async def is_proven_prefix(self, held: Position, head: Head) -> bool:
+        """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
+        return await self._is_in_history(held, head) or await self._is_remembered(held, head)
+
+    async def _is_in_history(self, held: Position, head: Head) -> bool:
+        if divergence.require_ancestor(held, head):
+            return True
         try:
             async with aclosing(read_rounds(self._remote, head, held.round, held.round + 1)) as batches:
                 async for frames in batches:
                     divergence.require_follows(held, frames[0])
         except HistoryGone:
-            if not is_damaged:
-                await self._require_own_digest()
+            return False
+        return True
+
+    async def _is_remembered(self, held: Position, head: Head) -> bool:
+        from bucketlog.log.trail import is_on_trail
+
+        is_prefix = divergence.has_same_records(held, head) or await is_on_trail(self._remote, head, held)
+        if is_prefix is False:
+            raise divergence.other_history(held)
+        return bool(is_prefix)
+
+    async def keep_copy(self) -> None:
+        from bucketlog.log.kept import keep_copy
+
+        path = await self._remote.env.offload(partial(keep_copy, self._local))
+        logger.warning(
+            "This checkout is too old to compare with the log, so its records are kept in %s before it catches up. "
+            "Unless the bucket has lost writes, you can delete that folder.",
+            path,
+        )
 
     async def _require_own_digest(self) -> None:
         checking = asyncio.create_task(self._remote.env.offload(lambda: self._local.check(thorough=True)))

@@ -1,12 +1,15 @@
 """The `.bucketlog` folder, and the note in it that names the store."""
 
 import os
+import stat
+from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
-from bucketlog.local.disk import replace_file
+from bucketlog.local.disk import disk_errors, replace_file
 
 FOLDER_NAME = ".bucketlog"
 _NOTE_NAME = "store.json"
@@ -28,6 +31,56 @@ def find_folder(start: str | os.PathLike[str]) -> Path:
     raise NotRestored(f"There is no checkout in or above {path}. Run `bucketlog join URL` or `bucketlog init URL`.")
 
 
+def open_folder(start: str | os.PathLike[str]) -> tuple[Path, Membership]:
+    """The nearest checkout, and its store."""
+    folder = find_folder(start)
+    if (membership := read_membership(folder)) is None:
+        raise NotRestored(
+            f"A join or init in {folder.parent} has never finished. Run `bucketlog join URL` there, "
+            f"or remove {folder} if it was a mistake."
+        )
+    keep_private(folder)
+    return folder, membership
+
+
+def shadow_outer_checkout(folder: Path) -> None:
+    """Once someone has meant a folder for one store, commands there must not fall through to another."""
+    if any((directory / FOLDER_NAME).is_dir() for directory in folder.parent.parents):
+        with disk_errors(folder):
+            _make_folder(folder)
+
+
+def keep_private(folder: Path) -> None:
+    """Shut out other users, from its set-aside copies too. A group that was given the folder on purpose stays."""
+    with suppress(OSError):  # only the owner can
+        if folder.stat().st_mode & stat.S_IRWXO:
+            for path in *asides_of(folder), folder:
+                found = path.stat()
+                is_shared = found.st_mode & (stat.S_ISGID | stat.S_IWGRP) or found.st_gid != os.getegid()
+                path.chmod(stat.S_IMODE(found.st_mode) & ~(stat.S_IRWXO if is_shared else stat.S_IRWXO | stat.S_IRWXG))
+
+
+def asides_of(folder: Path) -> set[Path]:
+    return set(folder.parent.glob(f"{folder.name}.aside-*"))
+
+
+def set_folder_aside(folder: Path) -> Path:
+    aside = next(path for n in count(1) if not (path := folder.with_name(f"{folder.name}.aside-{n}")).exists())
+    with disk_errors(folder):
+        folder.rename(aside)
+        _make_folder(folder)
+    return aside
+
+
+def _make_folder(folder: Path) -> None:
+    """For its owner alone, unless it is inside a folder that hands its group down."""
+    if not folder.is_dir():
+        folder.parent.mkdir(parents=True, exist_ok=True)
+        folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
+    if not (ignore := folder / ".gitignore").exists():
+        ignore.write_text("*\n")
+
+
 def read_membership(folder: Path) -> Membership | None:
     try:
         return msgspec.json.decode((folder / _NOTE_NAME).read_bytes(), type=Membership)
@@ -39,8 +92,7 @@ def read_membership(folder: Path) -> Membership | None:
 
 def write_membership(folder: Path, membership: Membership, token: str) -> None:
     try:
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / ".gitignore").write_text("*\n")
+        _make_folder(folder)
         replace_file(folder / _NOTE_NAME, msgspec.json.encode(membership), token, durable=True)
     except OSError as error:
         raise DiskError(f"Cannot write to {folder}: {error}. Fix that, then run `bucketlog join` again.") from error

@@ -3,16 +3,14 @@
 from collections.abc import Awaitable
 from contextlib import closing
 from functools import partial
-from itertools import count
 from pathlib import Path
 
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
-from bucketlog.errors import Corrupt, Diverged, JoinRefused
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.disk import disk_errors
 from bucketlog.log.checkout import Checkout
-from bucketlog.log.folder import Membership, read_membership, write_membership
+from bucketlog.log.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
 from bucketlog.log.progress import Progress
 from bucketlog.log.remote import REQUEST_TIMEOUT_S, Missing, Remote
 from bucketlog.protocol import divergence, names
@@ -32,10 +30,12 @@ async def create_store(remote: Remote, folder: Path) -> None:
                 raise _store_exists(url)
     await require_conditional_writes(remote.bucket, env, remote.patience_s)
     start = genesis(env.random.randbytes(16), env.random.randbytes(8), remote.time())
-    body = first_head(start).encode()
+    body, may_have_landed = first_head(start).encode(), False
 
     async def attempt() -> Stored | Unknown:
+        nonlocal may_have_landed
         reply = await remote.bucket.put(names.HEAD, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+        may_have_landed |= isinstance(reply, Unknown) and reply.hint is not Hint.UNSENT
         if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
             found = await _try_position(remote)
             if isinstance(found, Position):
@@ -44,7 +44,16 @@ async def create_store(remote: Remote, folder: Path) -> None:
                 return Stored("")  # an earlier try of ours
         return reply
 
-    await remote.persist(f"create {url}", attempt)
+    try:
+        await remote.persist(f"create {url}", attempt)
+    except Unavailable as error:
+        if not may_have_landed:
+            raise
+        raise OutcomeUnknown(
+            f"The store may or may not have been created{remote.reason()}. "
+            f"Run `bucketlog init {url}` again, and `bucketlog join {url}` if that finds it.",
+            start.store_id.hex(),
+        ) from error
 
 
 async def join_store(
@@ -56,16 +65,18 @@ async def join_store(
     limit_bytes_per_s: float | None = None,
 ) -> Position:
     """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused."""
+    keep_private(folder)
     store_id = (await _bucket_position(remote)).store_id
     try:
         return await _join(remote, folder, store_id, progress, limit_bytes_per_s)
     except Diverged as error:
         if not set_aside:
             raise JoinRefused(str(error)) from error
-    aside = next(path for n in count(1) if not (path := folder.with_name(f"{folder.name}.aside-{n}")).exists())
-    with disk_errors(folder):
-        folder.rename(aside)
-    return await _join(remote, folder, store_id, progress, limit_bytes_per_s)
+    aside = set_folder_aside(folder)
+    try:
+        return await _join(remote, folder, store_id, progress, limit_bytes_per_s)
+    except Unavailable as error:
+        raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
 
 
 async def _join(
@@ -98,9 +109,16 @@ async def _join(
 def _holds_a_position(checkout: Checkout) -> bool:
     """False for an empty folder or an unfinished join. Raises if there are records that no position accounts for."""
     try:
-        if status := checkout.local.status():
+        with closing(LocalCopy(checkout.folder, checkout.env)) as of_any_store:
+            status = of_any_store.status()
+        if status:
             if status.position.store_id != checkout.store_id:
-                raise divergence.diverged(f"it belongs to another store, {status.position.store_id.hex()}")
+                note = read_membership(checkout.folder)
+                source = f" from {note.url}" if note else ""
+                raise divergence.diverged(
+                    f"it belongs to another store, {status.position.store_id.hex()}{source}, "
+                    f"and {checkout.bucket.url} holds store {checkout.store_id.hex()}"
+                )
             checkout.local.check(thorough=True, recount=False)
             return True
     except Corrupt as error:

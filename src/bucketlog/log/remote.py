@@ -128,7 +128,7 @@ class Remote:
                     return decode(reply.body)
                 except Corrupt as error:
                     damaged += 1
-                    if damaged >= _DAMAGED_READS_BEFORE_GIVING_UP and await self._is_the_object(key, reply):
+                    if damaged >= _DAMAGED_READS_BEFORE_GIVING_UP and await self.is_the_object(key, reply):
                         message = f"{key} is damaged in the bucket: {error}. Run `bucketlog verify`."
                         raise DamagedObject(message) from error
                     return Unknown(Hint.FAILED, f"{key}: {error}")
@@ -147,7 +147,7 @@ class Remote:
         self._read_keys.add(key)
         return result
 
-    async def _is_the_object(self, key: str, fetched: Fetched) -> bool:
+    async def is_the_object(self, key: str, fetched: Fetched) -> bool:
         """Bad bytes may be a proxy's page. Only a listing can tell, so where that is denied they are believed."""
         page = await self.bucket.list(key, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(page, Unknown):

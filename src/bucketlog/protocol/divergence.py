@@ -29,12 +29,12 @@ def require_not_ahead(held: Position, bucket: Position) -> None:
             "If the bucket was rolled back, `bucketlog recover` restarts it from this copy"
         )
     if bucket.round == held.round and bucket.chain != held.chain:
-        raise _other_history(held)
+        raise other_history(held)
 
 
 def require_follows(held: Position, frame: Frame) -> None:
     if not frame.follows(held):
-        raise _other_history(held)
+        raise other_history(held)
 
 
 def require_ancestor(held: Position, head: Head) -> bool:
@@ -57,5 +57,11 @@ def require_ancestor(held: Position, head: Head) -> bool:
     return False
 
 
-def _other_history(held: Position) -> Diverged:
+def has_same_records(held: Position, head: Head) -> bool:
+    """Whether replacing the copy can lose nothing: it has no commit, or just the records of a snapshot."""
+    places = [snapshot.position for snapshot in head.index.snapshots]
+    return not held.commit or any((held.commit, held.digest) == (at.commit, at.digest) for at in places)
+
+
+def other_history(held: Position) -> Diverged:
     return diverged(f"the bucket has a different history up to its commit, {held.commit}")

@@ -6,6 +6,7 @@ Any leading range of it can be checked by itself, so a poll reads only as much a
 from itertools import takewhile
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, pack, unpack, unwrap, unwrap_first, wrap
@@ -27,6 +28,7 @@ class Front(Struct, frozen=True, array_like=True, gc=False):
     traffic: Traffic
     poll_s: float
     frames_bytes: int
+    history_round: int = 0  # the index's, so that a poll learns what to purge; 0 from an older writer
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
@@ -40,7 +42,8 @@ class Head(Struct, frozen=True):
     index: Index
 
     def front(self) -> Front:
-        return Front(self.position, self.traffic, self.index.poll_s, sum(frame.size for frame in self.frames))
+        frames_bytes = sum(frame.size for frame in self.frames)
+        return Front(self.position, self.traffic, self.index.poll_s, frames_bytes, self.index.history_round)
 
     def encode(self) -> bytes:
         ids = self.position.store_id, self.position.lineage
@@ -56,13 +59,13 @@ class Head(Struct, frozen=True):
         return [frame for frame in self.frames if frame.round > self.index.sealed_through]
 
     def then(self, frame: Frame, index: Index, traffic: Traffic, tuning: Tuning) -> "Head":
-        """The head after one more round, without the sealed frames that pollers no longer need."""
+        """The head after one more round, without the frames that are collected, or sealed and no longer polled for."""
 
         def stays(old: Frame) -> bool:
             depth_bytes = frame.log_bytes - old.log_bytes + old.size
             is_recent = frame.time - old.time <= tuning.inline_recent_s + index.poll_s - 1
             limit = tuning.inline_max_bytes if is_recent else tuning.inline_min_bytes
-            return old.round > index.sealed_through or depth_bytes <= limit
+            return old.round > index.sealed_through or (depth_bytes <= limit and old.round > index.history_round)
 
         kept = list(takewhile(stays, reversed(self.frames)))
         return Head(frame.position(self.position.store_id), traffic, [*reversed(kept), frame], index)
@@ -102,6 +105,7 @@ class HeadBytes:
         index = unpack(unwrap(Kind.INDEX, position.store_id, self._data[self._index_at :]), Index)
         head = Head(position, self.front.traffic, self.newest_frames(0), index)
         first_inline = head.frames[0].round if head.frames else position.round + 1
-        if head.front() != self.front or first_inline > index.sealed_through + 1 or not index.snapshots:
+        agrees = index.snapshots and self.front in (front := head.front(), replace(front, history_round=0))
+        if not agrees or first_inline > index.sealed_through + 1:
             raise Corrupt("head's front, rounds and index do not agree")
         return head

@@ -58,6 +58,11 @@ class Index(Struct, frozen=True, array_like=True):
         """The oldest round that can still be read."""
         return self.segments[0].first_round if self.segments else self.sealed_through + 1
 
+    @property
+    def history_round(self) -> int:
+        """The history is the rounds after this one."""
+        return self.snapshots[0].position.round if self.snapshots else 0
+
     def with_sealed(self, segment: SegmentRef) -> "Index | None":
         if segment.first_round != self.sealed_through + 1 or not names.named_from(segment.key, self.floor):
             return None
@@ -90,16 +95,17 @@ class MergeSegments(_Edit, frozen=True, tag="MergeSegments"):
     def apply(self, index: Index, at: Position) -> Index | None:
         merged = self.merged
         starts = any(segment.first_round == merged.first_round for segment in index.segments)
+        is_cut = index.first_round < merged.first_round == index.history_round + 1  # to where the history begins
         ends = any(segment.last_chain == merged.last_chain for segment in index.segments)
-        if not (starts and ends and names.named_from(merged.key, index.floor)):
+        if not ((starts or is_cut) and ends and names.named_from(merged.key, index.floor)):
             return None
-        before = [segment for segment in index.segments if segment.last_round < merged.first_round]
+        before = [segment for segment in index.segments if segment.last_round < merged.first_round and not is_cut]
         after = [segment for segment in index.segments if segment.first_round > merged.last_round]
         return replace(index, segments=[*before, merged, *after])
 
 
 class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
-    """Also forgets snapshots, and the segments that only they needed."""
+    """Also forgets snapshots, and the rounds that only they needed."""
 
     floor: int
     drop_snapshots: list[str]
@@ -109,7 +115,8 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
         snapshots = [snapshot for snapshot in older if snapshot.key not in self.drop_snapshots] + [newest]
         segments = [segment for segment in index.segments if segment.last_round > snapshots[0].position.round]
         floor = max(index.floor, min(self.floor, at.round))
-        return replace(index, snapshots=snapshots, segments=segments, floor=floor, collected=at)
+        sealed = max(index.sealed_through, snapshots[0].position.round)  # earlier rounds need no segment
+        return replace(index, snapshots=snapshots, segments=segments, sealed_through=sealed, floor=floor, collected=at)
 
 
 class Configure(_Edit, frozen=True, tag="Configure"):

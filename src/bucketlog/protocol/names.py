@@ -8,6 +8,7 @@ from bucketlog.protocol.position import Position
 
 HEAD: Final = "head"
 LINEAGES: Final = "lineages/"
+TRAIL: Final = LINEAGES + "trail"  # where every writer's policy lets it write
 INBOX: Final = "inbox/"
 HEARTBEATS: Final = "leases/"
 PROBES: Final = "probe/"
@@ -19,7 +20,7 @@ Folder = Literal["segments", "attachments", "snapshots", "parts"]
 _NAMED_BY_ROUND: Final = re.compile(rf"(?:{LINEAGES}[0-9a-f]+/[a-z]+/|{INBOX}[0-9]/|{HEARTBEATS})([0-9]{{15}})-[^/]*")
 
 
-def new_object(folder: Folder, began: Position, random: Random) -> str:
+def new_object(folder: Folder | Literal["heads"], began: Position, random: Random) -> str:
     return f"{LINEAGES}{began.lineage.hex()}/{folder}/{began.round:015d}-{random.randbytes(8).hex()}"
 
 

@@ -37,3 +37,12 @@ class Recovery(Struct, frozen=True):
     commit: int  # the recovery's own; 0 in a dry run
     lineage: str
     dry_run: bool
+    replaced_head: str | None = None  # the object that holds a copy of the `head` that was there
+
+
+def spell_span(seconds: float) -> str:
+    """Exactly, and as `--keep-history` takes it."""
+    for unit, length_s in ("d", 86400), ("h", 3600), ("m", 60):
+        if seconds and not seconds % length_s:
+            return f"{seconds / length_s:.0f}{unit}"
+    return f"{seconds:.15g}s"

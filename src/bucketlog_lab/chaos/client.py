@@ -129,6 +129,8 @@ class Client(Caller):
         except self.tolerated:
             pass
         except Exception as error:
+            if isinstance(error, errors.Unfinished) and isinstance(error.__cause__, self.tolerated):
+                return
             rule = "groundless error" if isinstance(error, errors.Error) else "unexpected exception"
             self.fail(rule, f"{error!r}\n{''.join(traceback.format_tb(error.__traceback__, limit=-6))}")
 

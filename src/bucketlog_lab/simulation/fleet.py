@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager
 from random import Random
 
-from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, JoinRefused, NotRestored
+from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, JoinRefused, NotRestored, Unfinished
 from bucketlog_lab.simulation.client import Activity, Client, Stage
 from bucketlog_lab.simulation.plan import Plan, pick
 from bucketlog_lab.simulation.world import Machine, Node
@@ -70,8 +70,11 @@ class Fleet:
         stage = self._stage
         try:
             yield
-        except Error as error:
-            stage.note(f"{node.name}: {_where(error)}")
+        except Error as raised:
+            stage.note(f"{node.name}: {_where(raised)}")
+            error = (
+                raised.__cause__ if isinstance(raised, Unfinished) and isinstance(raised.__cause__, Error) else raised
+            )
             is_damaged = node.machine.name in stage.damaged
             if isinstance(error, Diverged | JoinRefused):
                 has_grounds = is_damaged or stage.was_bucket_lost

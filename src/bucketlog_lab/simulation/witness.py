@@ -132,4 +132,4 @@ class Witness:
 
 
 def _folder(key: str) -> str:
-    return key.split("/")[2 if key.startswith(names.LINEAGES) else 0]
+    return key.split("/")[-2 if key.startswith(names.LINEAGES) else 0]

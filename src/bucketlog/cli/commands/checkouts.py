@@ -10,7 +10,8 @@ from bucketlog.api.status import Status
 from bucketlog.cli import text
 from bucketlog.cli.session import Session, optional
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
-from bucketlog.log.folder import FOLDER_NAME
+from bucketlog.log.folder import FOLDER_NAME, asides_of
+from bucketlog.upkeep.reports import spell_span
 
 _STATUS_TIMEOUT_S = 5.0  # someone who asks is often asking because the bucket is down
 
@@ -29,7 +30,7 @@ async def init(session: Session) -> None:
 async def join(session: Session) -> None:
     args, console = session.args, session.console
     workspace = _writable(args.directory)
-    earlier = set(workspace.glob(f"{FOLDER_NAME}.aside-*"))
+    earlier = asides_of(workspace / FOLDER_NAME)
     try:
         with console.progress("restoring") as progress:
             position = await join_async(
@@ -41,7 +42,7 @@ async def join(session: Session) -> None:
                 progress=progress,
             )
     finally:
-        for aside in set(workspace.glob(f"{FOLDER_NAME}.aside-*")) - earlier:
+        for aside in asides_of(workspace / FOLDER_NAME) - earlier:
             console.note(f"The earlier local copy is kept in {aside}.", {"set_aside": str(aside)})
     console.done(position, f"Joined {args.url} at commit {position.commit}, in {workspace}.")
 
@@ -96,8 +97,11 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         snapshot = f"at commit {bucket.snapshot_commit}, {text.size(bucket.snapshot_bytes)}"
         yield "snapshot", snapshot if bucket.snapshot_bytes or bucket.snapshot_commit else "none yet"
         yield "log", f"{text.size(bucket.log_bytes)} after that; history from commit {bucket.oldest_commit}"
+        yield "history kept", spell_span(bucket.history_s)
         yield (
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",
         )
     yield "disk", text.size(status.disk_bytes)
+    for path in status.kept_copies:
+        yield "earlier copy", path

@@ -1,10 +1,15 @@
 """`snapshot`, `gc`, `verify`, `rewind` and `recover`."""
 
+import os
+
 from bucketlog.api.base import checkout_of
+from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.recovery import recover_async
 from bucketlog.cli import text
+from bucketlog.cli.console import STDIN
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput
+from bucketlog.upkeep.reports import spell_span
 
 
 async def snapshot(session: Session) -> None:
@@ -23,12 +28,29 @@ async def collect(session: Session) -> None:
     if args.remember and args.keep_history is None:
         raise InvalidInput("--remember needs --keep-history, to say how much history the store should keep.")
     async with session.open() as db:
+        if args.keep_history is not None and not (args.dry_run or args.yes) and os.isatty(STDIN):
+            await _ask_before_dropping(session, db)
         result = await db.gc(dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember)
         (session.console.result if args.dry_run else session.console.done)(
             result,
             f"{'Would delete' if args.dry_run else 'Deleted'} {text.counted(result.objects, 'object')} "
             f"({text.size(result.bytes)}), leaving history from commit {result.oldest_commit}.",
         )
+
+
+async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
+    args, checkout = session.args, checkout_of(db)
+    index, span = (await checkout.head()).index, spell_span(args.keep_history)
+    if args.keep_history >= index.history_s:
+        return
+    losses = []
+    oldest = (await db.gc(dry_run=True, keep_history=args.keep_history)).oldest_commit
+    if oldest > index.snapshots[0].commit:
+        losses.append(f"This drops the history of {checkout.bucket.url} before commit {oldest}, for good.")
+    if args.remember:
+        losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
+    if losses:
+        _require_consent(session, "Drop it", " ".join(losses))
 
 
 async def verify(session: Session) -> None:
@@ -70,11 +92,14 @@ async def recover(session: Session) -> None:
             session.console.result(plan, *plan.finding.splitlines())
             return
         _require_consent(session, "Recover", plan.finding)
+    session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
     done = await recover_async(args.directory, message=args.message, timeout=session.timeout_s)
     if args.yes:  # nobody has been told yet what may be lost
         session.console.note(done.finding)
     session.console.done(
-        done, f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}."
+        done,
+        f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}.",
+        *([f"The head that it replaced is kept in the bucket as {done.replaced_head}."] if done.replaced_head else []),
     )
 
 

@@ -23,35 +23,55 @@ _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says not
 class CommitLog:
     """With `keys`, only the commits that changed that range; rewinds and recoveries may have changed any key."""
 
-    def __init__(self, checkout: Checkout, keys: tuple[bytes, bytes] | None, system: bool) -> None:
+    def __init__(
+        self, checkout: Checkout, keys: tuple[bytes, bytes] | None, system: bool, after: int | None, is_forwards: bool
+    ) -> None:
         self._checkout = checkout
         self._is_filtered = keys is not None
         self._start, self._end = keys or (b"", SYSTEM)
         self._system = system
+        self._after = after
+        self._through: int | None = None  # no later round is still to be read
+        self._read = self._oldest_first if is_forwards else self._newest_first
+        self._batches = self._read()
 
-    async def newest_first(self) -> AsyncGenerator[list[Commit], None]:
+    async def next_batch(self) -> list[Commit] | None:
+        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
+        try:
+            return await anext(self._batches, None)
+        except BaseException:
+            self._batches = self._read()
+            raise
+
+    async def _newest_first(self) -> AsyncGenerator[list[Commit], None]:
         head = await self._checkout.head()
-        async with aclosing(reading.rounds_backwards(self._checkout, head, 0, head.position.round)) as frames:
+        through = head.position.round if self._through is None else self._through
+        async with aclosing(
+            reading.rounds_backwards(self._checkout, head, head.index.history_round, through)
+        ) as frames:
             async for frame in frames:
                 try:
-                    yield (await self._commits_in(head, frame))[::-1]
+                    commits = await self._commits_in(head, frame)
                 except HistoryGone:
                     return
+                self._through = frame.round - 1
+                yield commits[::-1]
 
-    async def oldest_first(self, after: int | None) -> AsyncGenerator[list[Commit], None]:
-        """Up to the commit that is newest now. With no `after`, from the oldest that is kept."""
-        checkout = self._checkout
-        start = head = await checkout.head()
+    async def _oldest_first(self) -> AsyncGenerator[list[Commit], None]:
+        """Up to the commit that is newest at first. With no `after`, from the oldest that is kept."""
+        checkout, after = self._checkout, self._after
+        head = await checkout.head()
         reading.require_made(head, after or 0)
-        round = reading.oldest_round(head) - 1 if after is None else reading.round_before(head, after + 1)
+        through = self._through = head.position.round if self._through is None else self._through
+        round = head.index.history_round if after is None else reading.round_before(head, after + 1)
 
         async def next_rounds(newest: Head) -> list[Frame]:
             nonlocal head
             head = newest
-            end = next((ref.last_round for ref in head.index.segments if ref.last_round > round), start.position.round)
-            return await list_rounds(checkout.remote, head, round, min(end, start.position.round))
+            end = next((ref.last_round for ref in head.index.segments if ref.last_round > round), through)
+            return await list_rounds(checkout.remote, head, round, min(end, through))
 
-        while round < start.position.round:
+        while round < through:
             for frame in await reading.replanning(checkout, next_rounds, head):
                 round = frame.round
                 if after is not None and frame.commit <= after:
@@ -64,8 +84,9 @@ class CommitLog:
                     if after is None:
                         continue
                     raise
-                yield [commit for commit in commits if commit.commit > (after or 0)]
-                after = frame.commit
+                commits = [commit for commit in commits if commit.commit > (after or 0)]
+                after = self._after = frame.commit
+                yield commits
 
     async def _commits_in(self, head: Head, frame: Frame) -> list[Commit]:
         if frame.is_reset:

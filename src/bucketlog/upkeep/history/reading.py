@@ -60,10 +60,6 @@ def round_after(head: Head, commit: int) -> int:
     return min(inline[:1] + sealed[:1], default=head.position.round)
 
 
-def oldest_round(head: Head) -> int:
-    return min([head.index.first_round, *(frame.round for frame in head.frames[:1])])
-
-
 def lineage_started_by(head: Head, commit: int) -> Lineage | None:
     return next((lineage for lineage in head.index.lineages[1:] if lineage.commit == commit), None)
 

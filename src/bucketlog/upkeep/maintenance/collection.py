@@ -6,59 +6,135 @@ floor's head does not refer to are garbage for ever, however long the collector 
 
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import datetime
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.interface import Listed
+from bucketlog.errors import Corrupt, Error, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.pending import Fence
 from bucketlog.log.remote import Remote
 from bucketlog.log.restore import read_manifest
 from bucketlog.log.signals import in_lanes
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import Configure, SnapshotRef
+from bucketlog.protocol.index import Configure, RaiseFloor, SnapshotRef
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.segments import oldest_attachment
 from bucketlog.upkeep.history.reading import replanning
 from bucketlog.upkeep.importing.workspace import sweep_workspaces
 from bucketlog.upkeep.maintenance import census
-from bucketlog.upkeep.maintenance.retention import plan_floor
-from bucketlog.upkeep.reports import Collection
+from bucketlog.upkeep.maintenance.forgetting import cut_oldest_segment, leave_trail, let_followers_pass
+from bucketlog.upkeep.maintenance.retention import plan_floor, time_to_age_by
+from bucketlog.upkeep.reports import Collection, spell_span
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
 
 
 async def collect(
-    checkout: Checkout, *, dry_run: bool = False, history_s: float | None = None, remember: bool = False
+    checkout: Checkout,
+    *,
+    dry_run: bool = False,
+    history_s: float | None = None,
+    remember: bool = False,
+    fences: Sequence[Fence] = (),
 ) -> Collection:
-    remote = checkout.remote
-    if remember and not dry_run:
-        await checkout.commit(Request(edit=Configure(history_s=history_s)))
+    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be."""
     before = await checkout.head()
-    history_s = before.index.history_s if history_s is None else history_s
-    floor = plan_floor(before, remote.time(), history_s, checkout.env.tuning)
-    if not dry_run:
-        await checkout.commit(Request(edit=floor, lineage=before.position.lineage))
+    collector = _Collector(checkout, before, history_s, remember, fences)
+    if dry_run:
+        return await collector.rehearse()
+    try:
+        return await collector.run()
+    except Error as error:
+        if not collector.done or isinstance(error, OutcomeUnknown):
+            raise
+        cause = checkout.remote.reason() if isinstance(error, Unavailable) else f" ({type(error).__name__})"
+        raise Unfinished(
+            f"The collection {', '.join(collector.done)}, and then failed{cause}. Run it again to finish."
+        ) from error
 
-    async def find(head: Head) -> tuple[Head, list[Listed]]:
-        if dry_run:
-            head = replace(head, index=floor.apply(head.index, head.position) or head.index)
-        is_garbage = await _garbage_test(remote, head, history_s)
-        return head, [entry for entry in await remote.listing(names.LINEAGES) if is_garbage(entry.key)]
 
-    head, garbage = await replanning(checkout, find)
-    garbage += await _leftovers(remote, head)
-    count = len(garbage)
-    if not dry_run:
-        await remote.delete([entry.key for entry in garbage])
-        count += await delete_dead_heartbeats(checkout)
+class _Collector:
+    def __init__(
+        self, checkout: Checkout, before: Head, history_s: float | None, remember: bool, fences: Sequence[Fence]
+    ) -> None:
+        self._checkout = checkout
+        self._remote = checkout.remote
+        self._before = before
+        self._fences = fences
+        self._history_s = before.index.history_s if history_s is None else history_s
+        self._changes_setting = remember and self._history_s != before.index.history_s
+        self._floor = self._plan(before)
+        self._oldest = self._as_planned(before).index.snapshots[0]
+        self._drops_history = self._oldest != before.index.snapshots[0]
+        self.done: list[str] = []  # what it has changed that users can see
+
+    async def rehearse(self) -> Collection:
+        head, garbage = await self._survey(self._as_planned)
+        return self._report(head, garbage, 0, dry_run=True)
+
+    async def run(self) -> Collection:
+        checkout = self._checkout
+        for fence in self._fences:
+            fence.check()
+        if self._drops_history or self._changes_setting:
+            await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
+        if self._drops_history:
+            await leave_trail(checkout, self._before, self._oldest.position.round)
+            await let_followers_pass(checkout, self._before, self._oldest.position.round)
+        await self._change_history()
+        if await cut_oldest_segment(checkout, self._commit) or self._drops_history:
+            # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
+            head = await checkout.head()
+            if (floor := self._plan(head).floor) > head.index.floor:
+                await checkout.commit(Request(edit=RaiseFloor(floor, []), lineage=head.position.lineage), self._fences)
+        head, garbage = await self._survey(lambda head: head)
+        await self._remote.delete([entry.key for entry in garbage])
+        heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
-    size, oldest_commit = sum(entry.size for entry in garbage), head.index.snapshots[0].commit
-    return Collection(count, size, len(floor.drop_snapshots), oldest_commit, dry_run)
+        try:
+            await checkout.env.offload(checkout.local.purge)
+        except Corrupt as error:
+            checkout.note_damage(error)
+        return self._report(head, garbage, heartbeats, dry_run=False)
+
+    async def _change_history(self) -> None:
+        if self._changes_setting:
+            span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
+            # An edit takes no commit, so it would not show in the log.
+            await self._commit(Request(message=f"gc: keep {span} of history from now on, in place of {old_span}"))
+            self.done.append("was announced in the log")
+            await self._commit(Request(edit=Configure(history_s=self._history_s)))
+            self.done.append(f"set the store to keep {span} of history")
+        await self._commit(Request(edit=self._floor))
+        if self._drops_history:
+            self.done.append(f"dropped the history before commit {self._oldest.commit}")
+
+    async def _commit(self, request: Request) -> None:
+        await self._checkout.commit(replace(request, lineage=self._before.position.lineage), self._fences)
+
+    def _plan(self, head: Head) -> RaiseFloor:
+        return plan_floor(head, time_to_age_by(head, self._remote.clock), self._history_s, self._checkout.env.tuning)
+
+    def _as_planned(self, head: Head) -> Head:
+        return replace(head, index=self._floor.apply(head.index, head.position) or head.index)
+
+    async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
+        async def find(head: Head) -> tuple[Head, list[Listed]]:
+            is_garbage = await _garbage_test(self._remote, head := edited(head), self._history_s)
+            return head, [entry for entry in await self._remote.listing(names.LINEAGES) if is_garbage(entry.key)]
+
+        head, garbage = await replanning(self._checkout, find)
+        return head, garbage + await _leftovers(self._remote, head)
+
+    def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
+        size, dropped = sum(entry.size for entry in garbage), len(self._floor.drop_snapshots)
+        return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
 
 
 async def _garbage_test(remote: Remote, head: Head, history_s: float) -> Callable[[str], bool]:
@@ -74,7 +150,8 @@ async def _garbage_test(remote: Remote, head: Head, history_s: float) -> Callabl
     attachment_floor = min([index.floor, *(round for round in in_use if round is not None)])
     # What a recovery left behind may hold saved writes that it lacks, so people get the length of the history to look.
     recoveries = {lineage.commit for lineage in index.lineages if lineage.cause == "recover"}
-    recent = [ref for ref in index.snapshots if ref.reset_commit in recoveries and ref.time > remote.time() - history_s]
+    begins_at = time_to_age_by(head, remote.clock) - history_s if history_s else math.inf
+    recent = [ref for ref in index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
     spared_below = recent[-1].position.round if recent else 0
 
     def is_garbage(key: str) -> bool:
@@ -92,9 +169,10 @@ async def _leftovers(remote: Remote, head: Head) -> list[Listed]:
         return now - datetime.fromisoformat(entry.modified).timestamp()
 
     def is_dead_post(entry: Listed) -> bool:
-        round = names.round_of(entry.key)
-        is_past_window = round is not None and round + tuning.window_rounds <= head.position.round
-        return is_past_window or (round is not None and age_s(entry) > tuning.proposal_lifetime_s)
+        if (round := names.round_of(entry.key)) is None:
+            return False
+        is_past = round + tuning.window_rounds <= head.position.round or round < head.index.history_round
+        return is_past or age_s(entry) > tuning.proposal_lifetime_s
 
     probes = [entry for entry in await remote.listing(names.PROBES) if _OWN_PROBE.fullmatch(entry.key)]
     found = [entry for entry in probes if age_s(entry) > _PROBE_LIFETIME_S]

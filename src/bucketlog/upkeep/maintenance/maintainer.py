@@ -6,11 +6,13 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 """
 
 import asyncio
+from collections.abc import Sequence
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.errors import Error, LeaseHeld
+from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.pending import Fence
 from bucketlog.log.remote import logger
 from bucketlog.log.signals import stop
 from bucketlog.protocol.head import Head
@@ -112,27 +114,41 @@ class Maintainer:
         return bool(done)
 
 
-async def keep_up(checkout: Checkout, *, only_overdue: bool = False, eager: bool = False) -> list[Chore]:
+async def keep_up(
+    checkout: Checkout, *, only_overdue: bool = False, eager: bool = False, fences: Sequence[Fence] = ()
+) -> list[Chore]:
     """Do what is due, and say what was done. Nothing is, while another process holds the lease."""
+    done: list[Chore] = []
+    try:
+        await _do_what_is_due(checkout, only_overdue, eager, fences, done)
+    except Unavailable as error:
+        if not done:
+            raise
+        raise Unfinished(f"Upkeep did the {' and '.join(done)}, and then failed{checkout.remote.reason()}.") from error
+    return done
+
+
+async def _do_what_is_due(
+    checkout: Checkout, only_overdue: bool, eager: bool, fences: Sequence[Fence], done: list[Chore]
+) -> None:
     from bucketlog.leases.acquisition import acquire
 
     head = await checkout.head()
     chores = chores_for(checkout, head, only_overdue, eager)
-    done: list[Chore] = []
     if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
-        await _do(checkout, chores.pop(0))
+        await _do(checkout, chores.pop(0), fences)
         done.append(Chore.MERGE)
     if not chores:
-        return done
+        return
     try:
         lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
     except LeaseHeld:
-        return done
+        return
 
     async def work() -> None:
         for chore in Chore:  # each may make the next due, and the last holder may just have done them all
             if chore in chores_for(checkout, await checkout.head(), only_overdue, eager):
-                await _do(checkout, chore)
+                await _do(checkout, chore, fences)
                 done.append(chore)
 
     working, lost = asyncio.create_task(work()), asyncio.create_task(lease.lost())
@@ -143,14 +159,13 @@ async def keep_up(checkout: Checkout, *, only_overdue: bool = False, eager: bool
     finally:
         await stop(working, lost)
         await lease.abandon()
-    return done
 
 
 def _ttl_s(tuning: Tuning) -> float:
     return min(grants.DEFAULT_TTL_S, tuning.max_ttl_s)
 
 
-async def _do(checkout: Checkout, chore: Chore) -> None:
+async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> None:
     from bucketlog.upkeep.history.reading import replanning
     from bucketlog.upkeep.maintenance.collection import collect
     from bucketlog.upkeep.maintenance.merging import merge_segments
@@ -159,8 +174,8 @@ async def _do(checkout: Checkout, chore: Chore) -> None:
     logger.info("upkeep: %s", chore)
     match chore:
         case Chore.MERGE:
-            await replanning(checkout, lambda head: merge_segments(checkout, head), checkout.replica.head)
+            await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.replica.head)
         case Chore.SNAPSHOT:
-            await take_snapshot(checkout)
+            await take_snapshot(checkout, fences=fences)
         case Chore.COLLECT:
-            await collect(checkout)
+            await collect(checkout, fences=fences)

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from bucketlog.errors import Conflict
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.pending import Fence
 from bucketlog.log.rounds import read_segment
 from bucketlog.log.signals import in_lanes
 from bucketlog.protocol import names
@@ -16,18 +17,19 @@ from bucketlog.protocol.segments import SegmentRef, encode_segment
 from bucketlog.upkeep.maintenance.tiers import plan_merges
 
 
-async def merge_segments(checkout: Checkout, head: Head) -> None:
+async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence] = ()) -> None:
     """The edits go in together, so that they share a round."""
-    edits = [await _upload_merged(checkout, head, run) for run in plan_merges(head.index, checkout.env.tuning)]
+    edits = [await upload_merged(checkout, head, run) for run in plan_merges(head.index, checkout.env.tuning)]
 
     async def propose(edit: MergeSegments) -> None:
         with suppress(Conflict):  # someone else has merged or dropped them
-            await checkout.commit(Request(edit=edit))
+            await checkout.commit(Request(edit=edit), fences)
 
     await in_lanes(edits, propose)
 
 
-async def _upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRef]) -> MergeSegments:
+async def upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRef]) -> MergeSegments:
+    """Without any rounds from before the history."""
     env, store_id = checkout.env, checkout.store_id
     read: dict[str, list[Frame]] = {}
 
@@ -36,6 +38,7 @@ async def _upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRe
 
     await in_lanes(run, download)
     frames = [frame for ref in run for frame in read[ref.key]]
+    frames = [frame for frame in frames if frame.round > head.index.history_round] or frames
     key = names.new_object("segments", head.position, env.random)
 
     def encode() -> tuple[SegmentRef, bytes]:

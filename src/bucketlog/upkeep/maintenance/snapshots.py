@@ -1,7 +1,10 @@
 """Publishes the local copy as a snapshot, so that a join replays little."""
 
+from collections.abc import Sequence
+
 from bucketlog.errors import Conflict, Corrupt
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.pending import Fence
 from bucketlog.log.progress import Progress
 from bucketlog.log.restore import read_manifest
 from bucketlog.protocol.head import Head
@@ -17,8 +20,12 @@ from bucketlog.upkeep.uploads import Uploader
 _TRIES = 4
 
 
-async def take_snapshot(checkout: Checkout, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
+async def take_snapshot(
+    checkout: Checkout, *, full: bool = False, progress: Progress | None = None, fences: Sequence[Fence] = ()
+) -> Snapshot:
     """On return the bucket has a snapshot of every commit that was saved before the call."""
+    for fence in fences:
+        fence.check()
     uploader = Uploader(checkout.remote, progress)
     goal = (await checkout.head()).position.commit
     for _ in range(_TRIES):
@@ -31,12 +38,12 @@ async def take_snapshot(checkout: Checkout, *, full: bool = False, progress: Pro
             lenders = [] if full else now.index.snapshots[-1:]
             uploaded = await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
             edit = uploaded.edit(view.position, head.index, checkout.remote.time())
-            await checkout.commit(Request(edit=edit, lineage=view.position.lineage))
+            await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
         except Corrupt as error:
             checkout.note_damage(error)
         except Conflict:  # overtaken by another snapshot, a reset or a collection
             if full:  # only a later round can hold a second snapshot of the same commit
-                await checkout.commit(Request(edit=Configure()))
+                await checkout.commit(Request(edit=Configure()), fences)
         else:
             return _report(view.position, view.position.commit, uploaded.manifest, uploader)
     raise Conflict("Other upkeep, or damage to the local copy, kept spoiling the snapshot. Run `bucketlog verify`.")

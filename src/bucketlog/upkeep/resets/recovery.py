@@ -1,6 +1,7 @@
 """Starts a new lineage from a verified checkout, when the bucket has lost `head` or been rolled back."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -11,26 +12,28 @@ from msgspec.structs import replace
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.errors import Conflict, Corrupt, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Corrupt, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.doubts import naming_writes
+from bucketlog.log.pending import Fence
 from bucketlog.log.remote import REQUEST_TIMEOUT_S
+from bucketlog.log.trail import Stretch, extend_trail
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes, Traffic
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, Index, Lineage
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
+from bucketlog.protocol.write_state import WriteState
 from bucketlog.upkeep.folding import parts_of
 from bucketlog.upkeep.reports import Recovery
+from bucketlog.upkeep.resets.remains import intact_index
 from bucketlog.upkeep.resets.reset import Replacement, reset_frame
 from bucketlog.upkeep.resets.salvage import Salvage
 from bucketlog.upkeep.uploads import Uploader
 
-# Commits and rounds skip this many, and one more for each millisecond since the checkout's last round. So numbers
-# that were lost are never given again, nor are those of an earlier recovery that was lost in its turn.
-_GAP = 1_000_000_000
 _READS_TO_BELIEVE = 4
 
 
@@ -38,10 +41,12 @@ class _Found(Struct, frozen=True):
     """A guess at what is wrong, which the conditional write then tests."""
 
     replaces: str
-    head: Head | None = None
+    body: bytes = b""
+    head: Head | None = None  # if all of it is sound
+    index: Index | None = None  # if that much is
 
 
-async def recover(checkout: Checkout, message: str, dry_run: bool) -> Recovery:
+async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Sequence[Fence]) -> Recovery:
     env = checkout.env
     try:
         await env.offload(partial(checkout.local.check, thorough=True))
@@ -50,7 +55,7 @@ async def recover(checkout: Checkout, message: str, dry_run: bool) -> Recovery:
     began_at, found = checkout.position, await _examine(checkout)
     await _require_unhealthy(checkout, began_at, found)
     salvage = Salvage(checkout)
-    await salvage.run(may_skip=found.head is None)
+    await salvage.run(b"" if found.head else found.body, may_skip=found.head is None)
     view = checkout.local.view()
     held = view.position
     if dry_run:
@@ -58,7 +63,9 @@ async def recover(checkout: Checkout, message: str, dry_run: bool) -> Recovery:
     await require_conditional_writes(checkout.bucket, env, checkout.timeout_s)
 
     known = [held, *([found.head.position] if found.head else [])]
-    gap = _GAP + max(0, int(1000 * (checkout.remote.time() - held.time)))
+    # One more for each millisecond since the checkout's last round. So numbers that were lost are never given again,
+    # nor are those of an earlier recovery that was lost in its turn.
+    gap = RECOVERY_GAP + max(0, int(1000 * (checkout.remote.clock.proven_bounds()[1] - held.time)))
     start = replace(
         held,
         lineage=env.random.randbytes(8),
@@ -77,33 +84,55 @@ async def recover(checkout: Checkout, message: str, dry_run: bool) -> Recovery:
 
     def head_over(found: _Found) -> Head:
         started = Lineage(start.lineage, held, "recover", commit, held.commit, _disputed_rounds(checkout, found, held))
-        history_s = found.head.index.history_s if found.head else DEFAULT_HISTORY_S
+        history_s = found.index.history_s if found.index else DEFAULT_HISTORY_S
         lineages = [*_ancestors(found, began_at, salvage), started]
         index = Index(lineages, [], [], start.round, start.round, history_s=history_s)
         index = replace(index, snapshots=[uploaded.edit(start, index, frame.time, commit).snapshot])
         return Head(frame.position(held.store_id), Traffic(), [frame], index)
 
-    give_up_at = env.now() + checkout.timeout_s
-    for failures in count(1):
-        report, body = _report(checkout, found, began_at, held, salvage), head_over(found).encode()
-        reply = await checkout.bucket.put(names.HEAD, body, replaces=found.replaces, timeout_s=REQUEST_TIMEOUT_S)
-        if isinstance(reply, Stored):
-            break
-        checkout.remote.note_failure("replace head", reply)
-        try:
-            found = await _examine(checkout)
-            if found.head and start.lineage in [lineage.id for lineage in found.head.index.lineages]:
+    if recent := checkout.local.recent_frames():  # so that checkouts a little behind can prove that they are
+        chains = [recent[0].previous, *(frame.chain for frame in recent)]
+        await extend_trail(checkout.remote, held.store_id, Stretch.ending_at(recent[-1].round, chains))
+    copies = {found.replaces: await _keep_head(checkout, found, held)}
+    for fence in fences:  # no log is left to judge them
+        fence.check()
+    give_up_at, write = env.now() + checkout.timeout_s, WriteState()
+    write.id = id
+    with naming_writes(write):
+        for failures in count(1):
+            report, body = _report(checkout, found, began_at, held, salvage), head_over(found).encode()
+            report = replace(report, replaced_head=copies[found.replaces])
+            write.note_sent(frame.round)
+            reply = await checkout.bucket.put(names.HEAD, body, replaces=found.replaces, timeout_s=REQUEST_TIMEOUT_S)
+            if isinstance(reply, Stored):
                 break
-            await _require_unhealthy(checkout, held, found)
-            if env.now() >= give_up_at:
-                raise checkout.remote.unavailable("replace head")
-        except Unavailable as error:
-            advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
-            raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
-        await asyncio.sleep(backoff_s(env, failures))
-    with suppress(Unavailable):  # any later command finishes it
-        await checkout.sync()
+            checkout.remote.note_failure("replace head", reply)
+            try:
+                found = await _examine(checkout)
+                if found.head and start.lineage in [lineage.id for lineage in found.head.index.lineages]:
+                    break
+                await _require_unhealthy(checkout, held, found)
+                if env.now() >= give_up_at:
+                    raise checkout.remote.unavailable("replace head")
+                if found.replaces not in copies:
+                    copies[found.replaces] = await _keep_head(checkout, found, held)
+            except Unavailable as error:
+                advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
+                raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
+            await asyncio.sleep(backoff_s(env, failures))
+        write.decide(frame.decision_on(id))
+        with suppress(Error):  # any later command finishes it
+            await checkout.sync()
     return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
+
+
+async def _keep_head(checkout: Checkout, found: _Found, held: Position) -> str | None:
+    """It is named below the new floor, so it stays as long as all else that the recovery leaves behind."""
+    if not found.body:
+        return None
+    key = names.new_object("heads", held, checkout.env.random)
+    await checkout.remote.create(key, found.body)
+    return key
 
 
 async def _examine(checkout: Checkout) -> _Found:
@@ -114,11 +143,12 @@ async def _examine(checkout: Checkout) -> _Found:
         reply = await checkout.bucket.get(names.HEAD, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(reply, Fetched):
             try:
-                return _Found(reply.etag, HeadBytes(reply.body).whole())
+                head = HeadBytes(reply.body).whole()
+                return _Found(reply.etag, reply.body, head, head.index)
             except Corrupt as error:
                 damaged.append(reply)
                 if damaged.count(reply) >= _READS_TO_BELIEVE and await _is_listed_as(checkout, reply):
-                    return _Found(reply.etag)
+                    return _Found(reply.etag, reply.body, None, intact_index(reply.body, checkout.store_id))
                 return Unknown(Hint.FAILED, f"head: {error}")
         if not isinstance(reply, Unknown):
             return Unknown(Hint.FAILED, "a 304 that was not asked for")
@@ -142,7 +172,7 @@ async def _require_unhealthy(checkout: Checkout, held: Position, found: _Found) 
     divergence.require_same_store(held.store_id, head.position)
     try:
         divergence.require_not_ahead(held, head.position)
-        await checkout.replica.catch_up.require_prefix(held, head)
+        await checkout.replica.catch_up.is_proven_prefix(held, head)
     except Diverged as error:
         if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
             raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
@@ -155,7 +185,7 @@ async def _require_unhealthy(checkout: Checkout, held: Position, found: _Found) 
 
 def _ancestors(found: _Found, began_at: Position, salvage: Salvage) -> list[Lineage]:
     """Checkouts on a lineage that is left out will be refused, and keep their files."""
-    listed = found.head.index.lineages if found.head else []
+    listed = found.index.lineages if found.index else []
     ids = [lineage.id for lineage in listed]
     if began_at.lineage in ids:
         return [*listed[: ids.index(began_at.lineage) + 1], *salvage.rewinds]
@@ -186,10 +216,11 @@ def _report(checkout: Checkout, found: _Found, began_at: Position, held: Positio
         )
     else:
         finding = f"{checkout.bucket.url} was rolled back to commit {found.head.position.commit}."
-    salvaged = held.commit - began_at.commit
+    salvaged, is_cut = held.commit - began_at.commit, salvage.highest_commit > held.commit
     finding += (
         f" The store goes on from the records at commit {held.commit}"
         + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
+        + (f". Commits up to {salvage.highest_commit} are in the bucket, but do not follow from it" if is_cut else "")
         + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
         + f" Every lease ends, and none is granted for {checkout.env.tuning.max_ttl_s:g} s."
     )

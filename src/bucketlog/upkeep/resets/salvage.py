@@ -1,12 +1,14 @@
-"""Brings a local copy as far as the bucket's segments and snapshots lead, without `head` to list them."""
+"""Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
 
+from msgspec import Struct
+
 from bucketlog.errors import Corrupt
 from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import Missing
+from bucketlog.log.remote import DamagedObject, Missing
 from bucketlog.log.restore import restore
 from bucketlog.log.signals import in_lanes
 from bucketlog.protocol import names
@@ -16,29 +18,40 @@ from bucketlog.protocol.head import Head, Traffic
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.position import Position
+from bucketlog.upkeep.resets.remains import intact_frames
+
+
+class _Span(Struct, frozen=True):
+    """Consecutive rounds: a sound segment, which is read again when needed, or what was found in a damaged object."""
+
+    first: int
+    last: int
+    key: str
+    frames: list[Frame]
 
 
 class Salvage:
-    """An object that is damaged or gone ends it there. One that is listed and cannot be read makes it raise."""
+    """A round that is damaged or gone ends it there. An object that is listed and cannot be read makes it raise."""
 
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._remote = checkout.remote
-        self._spans: list[tuple[int, int, str]] = []  # each segment's first and last rounds
+        self._spans: list[_Span] = []
         self.rewinds: list[Lineage] = []  # that it has passed
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
-    async def run(self, *, may_skip: bool) -> None:
+    async def run(self, damaged_head: bytes, *, may_skip: bool) -> None:
         """With `may_skip`, a snapshot can bridge rounds that are gone, though nothing proves that it follows."""
         after = self._checkout.position.round
         named = [(names.round_of(entry.key) or 0, entry.key) for entry in await self._remote.listing(names.LINEAGES)]
         self.highest_round = max(named, default=(0, ""))[0]
         later = [key for round, key in sorted(named) if round > after]
-        await in_lanes([key for key in later if "/segments/" in key], self._note_span)
-        await self._follow_segments()
+        await in_lanes([key for key in later if "/segments/" in key], self._note_segment)
+        await self._note_remains(damaged_head)
+        await self._follow_spans()
         for key in reversed(later):
             if may_skip and "/snapshots/" in key and await self._skip_to(key):
-                await self._follow_segments()
+                await self._follow_spans()
                 break
 
     @asynccontextmanager
@@ -56,18 +69,28 @@ class Salvage:
             key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
         )
 
-    async def _note_span(self, key: str) -> None:
+    async def _note_segment(self, key: str) -> None:
         async with self._unless_lost():
-            frames = await self._read(key)
-            self._spans.append((frames[0].round, frames[-1].round, key))
-            self.highest_commit = max(self.highest_commit, frames[-1].commit)
+            try:
+                self._note(await self._read(key), key)
+            except DamagedObject:
+                await self._note_remains(await self._remote.read(key, bytes))
 
-    async def _follow_segments(self) -> None:
-        for first, last, key in sorted(self._spans, key=lambda span: (span[0], -span[1], span[2])):
+    async def _note_remains(self, data: bytes) -> None:
+        for frame in await self._checkout.env.offload(partial(intact_frames, data)):
+            self._note([frame], "")
+
+    def _note(self, frames: list[Frame], key: str) -> None:
+        self._spans.append(_Span(frames[0].round, frames[-1].round, key, [] if key else frames))
+        self.highest_round = max(self.highest_round, frames[-1].round)
+        self.highest_commit = max(self.highest_commit, frames[-1].commit)
+
+    async def _follow_spans(self) -> None:
+        for span in sorted(self._spans, key=lambda span: (span.first, -span.last, span.key)):
             held = self._checkout.position
-            if first <= held.round + 1 <= last:
+            if span.first <= held.round + 1 <= span.last:
                 async with self._unless_lost():
-                    frames = (await self._read(key))[held.round + 1 - first :]
+                    frames = (span.frames or await self._read(span.key))[held.round + 1 - span.first :]
                     if frames[0].follows(held):
                         await self._apply(frames)
 
@@ -89,6 +112,8 @@ class Salvage:
             manifest = await self._remote.read(key, partial(decode_manifest, held.store_id))
             at = manifest.position
             if at.lineage == held.lineage and at.round > held.round and total_digest(manifest.parts) == at.digest:
+                if held.commit:
+                    await self._checkout.replica.catch_up.keep_copy()
                 await self._restore(SnapshotRef(key, at, manifest.size), [])
                 return True
         return False

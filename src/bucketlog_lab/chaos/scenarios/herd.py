@@ -101,7 +101,7 @@ async def lead(client: Client) -> None:
     await client.wait_for_notice("rewind")
     await client.insist(lambda: client.rewind(client.role.start.commit + behind // 2))
     await client.insist(lambda: client.read_log(client.role.start.commit))
-    collection = await client.insist(lambda: client.db.gc(keep_history=0))
+    collection = await client.insist(lambda: client.db.gc(keep_history=0), errors.Unfinished)
     client.tally("objects collected", collection.objects)
     client.notice("collected").write_text(str(client.db.position.commit))
 

@@ -1,0 +1,61 @@
+"""A rewind cancels the jobs that were submitted with the records that it undoes, and leaves the others."""
+
+import asyncio
+
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def submit_with_a_record(db, id):
+    return await db.commit(put={f"photos/{id}": {}}, submit=[{"name": "thumbnail", "id": id}])
+
+
+async def states(db):
+    return {job.id: job.state for job in await db.jobs.list()}
+
+
+@virtual
+async def test_only_jobs_whose_records_are_undone_are_cancelled():
+    with World() as world:
+        a = await world.start("a")
+        kept = await submit_with_a_record(a.db, "kept")
+        await submit_with_a_record(a.db, "undone")
+        await a.db.jobs.submit("thumbnail", "alone")
+        await a.db.rewind(kept.commit)
+        expected = {"kept": "pending", "undone": "cancelled", "alone": "pending"}
+        assert await states(a.db) == await states((await world.start("newcomer")).db) == expected
+        await a.db.verify(bucket=True)
+
+
+@virtual
+async def test_a_job_that_is_submitted_while_the_rewind_uploads_is_cancelled():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        held = world.bucket.inject("hold", "PUT", "lineages/", client="a", count=1)
+        rewinding = asyncio.create_task(a.db.rewind(0))
+        await held.reached()
+        await submit_with_a_record(b.db, "late")
+        held.release()
+        await rewinding
+        assert await states(a.db) == {"late": "cancelled"}
+
+
+@virtual
+async def test_a_running_job_saves_nothing_after_the_rewind():
+    with World() as world:
+        a, runner = await world.start("a"), await world.start("runner")
+        started, rewound = asyncio.Event(), asyncio.Event()
+
+        async def thumbnail(job):
+            started.set()
+            await rewound.wait()
+            return {"put": {"thumbnails/1": True}}
+
+        await submit_with_a_record(a.db, "1")
+        working = runner.spawn(runner.db.work({"thumbnail": thumbnail}, until_idle=True))
+        await started.wait()
+        await a.db.rewind(0)
+        rewound.set()
+        await working
+        await a.db.sync()
+        assert (await states(a.db), (await a.db.scan()).count()) == ({"1": "cancelled"}, 0)
