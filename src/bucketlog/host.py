@@ -13,6 +13,9 @@ if sys.platform == "linux":
 else:
     UPTIME_CLOCK = time.CLOCK_MONOTONIC  # counts sleep on macOS
 
+BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
+_SHARED_MEMORY = "/dev/shm"
+
 
 def uptime_s() -> float:
     """Seconds on a clock that counts suspend, is never set, and is shared by this machine's processes."""
@@ -21,13 +24,46 @@ def uptime_s() -> float:
 
 @cache
 def boot_id() -> str:
-    """Names this boot of this machine: readings of `uptime_s` compare only within one."""
-    if sys.platform == "linux":
-        with open("/proc/sys/kernel/random/boot_id") as file:
-            return file.read().strip()
-    import subprocess
+    """Names the clock of `uptime_s`: this boot of this machine, as this time namespace sees it."""
+    offset = ""
+    with suppress(OSError), open("/proc/self/timens_offsets") as file:
+        for clock, *amount in map(str.split, file):
+            if clock in ("boottime", str(UPTIME_CLOCK)) and amount != ["0", "0"]:
+                offset = "+" + ":".join(amount)
+    return boot_name() + offset
 
-    return subprocess.check_output(["sysctl", "-n", "kern.bootsessionuuid"], text=True).strip()
+
+@cache
+def boot_name() -> str:
+    """Where the system's own name for this boot is hidden, as by systemd's `ProcSubset=pid`, another stands in.
+
+    Two names for one boot only cost requests, or refuse a child's writes. One name for two boots would be unsafe.
+    """
+    return _system_boot_name() or os.environ.get(BOOT_VARIABLE) or _invented_boot_name()
+
+
+def _system_boot_name() -> str:
+    with suppress(OSError):
+        if sys.platform == "linux":
+            with open("/proc/sys/kernel/random/boot_id") as file:
+                return file.read().strip()
+        import subprocess
+
+        environ = {"PATH": f"{os.environ.get('PATH', os.defpath)}:/usr/sbin"}  # cron leaves that out
+        asked = subprocess.run(["sysctl", "-n", "kern.bootsessionuuid"], env=environ, capture_output=True, text=True)
+        return asked.stdout.strip()
+    return ""
+
+
+def _invented_boot_name() -> str:
+    """This user's processes share it through memory that no boot outlives, if they can."""
+    name, link = os.urandom(16).hex(), f"{_SHARED_MEMORY}/bucketlog-boot-{os.geteuid()}"
+    with suppress(OSError):
+        os.symlink(name, link)
+    with suppress(OSError):
+        if os.lstat(link).st_uid == os.geteuid():
+            return os.readlink(link)
+    return name
 
 
 def inherited_files() -> list[int]:

@@ -17,9 +17,9 @@ from bucketlog.leases.grants import lease_key
 from bucketlog.log.checkout import Checkout
 
 FENCES_VARIABLE: Final = "BUCKETLOG_FENCES"
+TOO_LATE: Final = "no renewal was confirmed in time"
 
 _SUSPENDED_POLL_S = 0.1
-_TOO_LATE = "no renewal was confirmed in time"
 
 
 class ParentLease(Struct, frozen=True):
@@ -74,7 +74,7 @@ class InheritedFence:
 
     def check(self) -> None:
         if not self._read()[1]:
-            raise lease_lost(self._parent.name, _TOO_LATE)
+            raise lease_lost(self._parent.name, TOO_LATE)
 
     async def goes_on_after(self, generation: int) -> bool:
         """Also true if it waited and the same grant turned out to have been renewed."""
@@ -105,7 +105,7 @@ class InheritedFence:
             raise lease_lost(parent.name, "its deadline file is from another boot or grant")
         has_time = now + stamp.slept_s(now, wall_time) < stamp.deadline
         if not has_time and not stamp.can_resume:
-            raise lease_lost(parent.name, _TOO_LATE)
+            raise lease_lost(parent.name, TOO_LATE)
         return stamp, has_time
 
 

@@ -1,11 +1,12 @@
 """Runs a command under a lease: its writes are fenced, and its processes stop before the deadline."""
 
 import asyncio
-import math
 import os
+import signal
 import subprocess
+import sys
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
 
@@ -14,23 +15,20 @@ import msgspec
 from bucketlog import host
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.leases.deadline import lease_lost
-from bucketlog.leases.folder import leases_folder, remove_note, write_note
+from bucketlog.leases.folder import leases_folder, remove_note
 from bucketlog.leases.holder import Lease
 from bucketlog.leases.inherited import FENCES_VARIABLE, ParentLease, Stamp, inherited_fences, marker_of, parent_leases
 from bucketlog.leases.processes.commands import CannotExecute, Command, Stream
+from bucketlog.leases.processes.deadlines import DeadlineRelay, latest_lease
 from bucketlog.leases.processes.strays import MARKS_VARIABLE, abandoned_commands, create_marker, kill_strays, mark_of
 from bucketlog.leases.processes.terminal import Terminal
 from bucketlog.leases.processes.watchdog.keeper import GRACE_S
-from bucketlog.leases.processes.watchdog.messages import Order, Times
+from bucketlog.leases.processes.watchdog.messages import Order
 from bucketlog.leases.tenure import Tenure
 from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import logger
 from bucketlog.log.signals import Signal, to_the_end
 
-_KILL_LEAD_S = 0.05  # SIGKILL is sent this long before the deadline
-_FREEZE_LEAD_S = 0.1
-_PARENT_POLL_S = 0.1  # a parent's renewals show only in its file
-_TOO_LATE = "no renewal was confirmed in time"
+_UNWATCHED = "the watchdog of its command was killed"
 
 
 async def run_child(
@@ -70,170 +68,100 @@ async def run_child(
 
 
 class _Supervisor:
-    """The keeper sends the timed signals. This keeps it, and the deadline file, abreast of renewals."""
-
     def __init__(self, checkout: Checkout, holding: Lease | Tenure, argv: Sequence[str]) -> None:
         self._checkout = checkout
-        self._env = checkout.env
         self._holding = holding
-        self._changed = Signal()  # the keeper has reported
-        self._awaited = self._lease.deadline.changed  # of the lease that was the latest when we last paused
-        self._command = Command(argv, self._wake)
-        self._path = leases_folder(checkout) / f"deadline-{self._lease.grant.token}"
+        self._reported = Signal()
+        self._command = Command(argv, self._reported.notify)
+        self._path = leases_folder(checkout) / f"deadline-{latest_lease(holding).grant.token}"
         self._terminal: Terminal | None = None
-        self._stamp: Stamp | None = None  # what the file holds
-        self._ordered: list[Stamp] = []  # what the keeper's times came from
-
-    @property
-    def _lease(self) -> Lease:
-        return self._holding.lease if isinstance(self._holding, Tenure) else self._holding
+        try:
+            parents = inherited_fences(checkout)
+            for parent in parents:
+                parent.stamp()
+        except LeaseLost as error:
+            raise CannotStart(f"Could not start {argv[0]!r} under the lease in {FENCES_VARIABLE}. {error}") from error
+        self._relay = DeadlineRelay(checkout.env, holding, parents, self._command, self._path)
 
     async def launch(
         self, env: Mapping[str, str], cwd: str | os.PathLike[str] | None, streams: Sequence[Stream], foreground: bool
     ) -> None:
         command = self._command
-        try:
-            self._parents = inherited_fences(self._checkout)
-            for parent in self._parents:
-                parent.stamp()
-        except LeaseLost as error:
-            raise CannotStart(f"Could not start a command, since {FENCES_VARIABLE} is set. {error}") from error
-        await self._kill_strays()
-        try:
-            self._write(self._own_stamp())
-            marker = create_marker(self._path)
-        except OSError as error:
-            cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
-            raise CannotStart(str(cause)) from cause
-        try:
-            notes = self._path, marker_of(self._path)
-            await command.launch({**os.environ, **env, **self._variables()}, cwd, streams, marker, notes, foreground)
-        finally:
-            os.close(marker)
+        _remove_expired(self._path.parent)
+        for deadline_file in abandoned_commands(self._path.parent):
+            await self._checkout.env.offload(partial(kill_strays, deadline_file))
+        with ExitStack() as opened:
+            try:
+                self._relay.write_file()
+                opened.callback(os.close, marker := create_marker(self._path))
+                environ = {**os.environ, **env, **self._variables()}
+            except OSError as error:
+                cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
+                raise CannotStart(str(cause)) from cause
+            await command.launch(environ, cwd, streams, marker, [self._path, marker_of(self._path)], foreground)
         while foreground and command.group is None and not command.is_over:
-            await self._changed.wait()
+            await self._reported.wait()
         if foreground and command.group is not None:
             self._terminal = Terminal(command.group)
             command.on_pause = self._terminal.on_pause
+        self._relay.start()
 
     async def wait(self, stop: asyncio.Event, pass_on: asyncio.Future[int] | None) -> int:
-        command = self._command
-        stopping = asyncio.create_task(stop.wait())
-        stopping.add_done_callback(lambda _: command.order(Order.END, GRACE_S) if stop.is_set() else None)
-        following = asyncio.create_task(self._follow(self._holding)) if isinstance(self._holding, Tenure) else None
+        command, holding = self._command, self._holding
         if pass_on:
             pass_on.add_done_callback(lambda done: command.order(Order.SIGNAL, done.result()))
+        tasks = [asyncio.create_task(work) for work in (self._stop_on(stop), self._follow_tenure())]
         try:
             while not command.is_over:
-                self._extend()
-                await self._pause()
-            self._check()
-        except LeaseLost:
-            await self._end()
-            raise
+                await self._reported.wait()
+                if command.has_expired:
+                    self._relay.wake()
         finally:
-            stopping.cancel()
-            if following:
-                following.cancel()
-        return command.status()
+            for task in tasks:
+                task.cancel()
+        self._relay.stop()
+        try:
+            self._relay.check()
+            if (status := command.status()) is None:
+                raise lease_lost(latest_lease(holding).name, _UNWATCHED)
+        except LeaseLost:
+            if isinstance(holding, Tenure):
+                holding.end("an enclosing lease has ended" if command.is_accounted_for else _UNWATCHED)
+            raise
+        return status
 
     async def close(self) -> None:
-        await self._command.close()
+        command = self._command
+        self._relay.stop()
+        await command.close()
         if self._terminal:
             self._terminal.take_back()
         remove_note(self._path)
-        await self._kill_strays()  # its own, if its keeper was killed
+        if not command.is_accounted_for:
+            # Linux has killed the group already. After a long pause of ours, its number might be another's.
+            if sys.platform != "linux" and command.group and not latest_lease(self._holding).is_lost:
+                with suppress(OSError):
+                    os.killpg(command.group, signal.SIGKILL)
+            await self._checkout.env.offload(partial(kill_strays, self._path))
+
+    async def _stop_on(self, stop: asyncio.Event) -> None:
+        await stop.wait()
+        self._command.order(Order.END, GRACE_S)
+
+    async def _follow_tenure(self) -> None:
+        while isinstance(self._holding, Tenure):
+            self._relay.wake()
+            await self._holding.changed.wait()
 
     def _variables(self) -> dict[str, str]:
-        lease = self._lease
+        lease = latest_lease(self._holding)
         own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
             FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
             MARKS_VARIABLE: f"{os.environ.get(MARKS_VARIABLE, '')} {mark_of(self._path)}".strip(),
+            host.BOOT_VARIABLE: host.boot_name(),
         }
-
-    def _check(self) -> list[Stamp]:
-        """The parents' stamps. Raises `LeaseLost` if the command may not go on, now or later."""
-        if not isinstance(self._holding, Tenure) or self._holding.has_ended:
-            self._holding.check()
-        if self._command.has_expired:
-            raise lease_lost(self._lease.name, _TOO_LATE)
-        return [parent.stamp() for parent in self._parents]
-
-    def _extend(self) -> None:
-        parents, own = self._check(), self._own_stamp()
-        try:
-            self._write(own)  # before a thaw, so that the command wakes to the new generation
-        except OSError as error:
-            # The command goes by the old file, and so must its keeper. The disk may recover in time.
-            logger.debug("cannot write the lease's deadline to %s: %s", self._path, error)
-            if self._stamp and self._stamp.deadline < own.deadline:
-                own = self._stamp
-        if (stamps := [own, *parents]) != self._ordered:
-            self._ordered = stamps
-            self._command.order(Order.TIMES, *self._times(stamps))
-
-    def _own_stamp(self) -> Stamp:
-        lease, before = self._lease, self._stamp
-        deadline = 0.0 if lease.is_lost else lease.deadline.at
-        if before and (before.generation, before.deadline) == (lease.generation, deadline):
-            return before
-        return Stamp(
-            boot_id=self._env.boot_id(),
-            generation=lease.generation,
-            warn_at=deadline - lease.timing.grace_s,
-            deadline=deadline,
-            booted_at=self._env.wall_time() - self._env.now(),
-            can_resume=isinstance(self._holding, Tenure),
-        )
-
-    def _write(self, stamp: Stamp) -> None:
-        if stamp != self._stamp:
-            write_note(self._path, msgspec.json.encode(stamp))
-            self._stamp = stamp
-
-    def _times(self, stamps: list[Stamp]) -> Times:
-        now, wall = self._env.now(), self._env.wall_time()
-        freeze_at = warn_at = kill_at = math.inf
-        for stamp in stamps:
-            slept_s = stamp.slept_s(now, wall)
-            if stamp.can_resume:
-                freeze_at = min(freeze_at, stamp.deadline - slept_s - _FREEZE_LEAD_S)
-            else:
-                warn_at = min(warn_at, stamp.warn_at - slept_s)
-                kill_at = min(kill_at, stamp.deadline - slept_s - _KILL_LEAD_S)
-        return Times(freeze_at, warn_at, kill_at, wall - now)
-
-    def _wake(self) -> None:
-        self._awaited.notify()
-        self._changed.notify()
-
-    async def _pause(self) -> None:
-        self._awaited = self._lease.deadline.changed
-        await self._awaited.wait(_PARENT_POLL_S if self._parents else 1.0)
-
-    async def _follow(self, tenure: Tenure) -> None:
-        while True:
-            self._wake()
-            await tenure.changed.wait()
-
-    async def _end(self) -> None:
-        has_grace = not (isinstance(self._holding, Tenure) and self._holding.has_ended)
-        if isinstance(self._holding, Tenure):
-            self._holding.end("an enclosing lease has ended")
-        else:
-            self._holding.deadline.end(_TOO_LATE)
-        remove_note(self._path)
-        self._command.order(Order.END, GRACE_S if has_grace else 0)
-        while not self._command.is_over:
-            await self._changed.wait()
-
-    async def _kill_strays(self) -> None:
-        folder = self._path.parent
-        _remove_expired(folder)
-        for deadline_file in abandoned_commands(folder):
-            await self._env.offload(partial(kill_strays, deadline_file))
 
 
 @cache

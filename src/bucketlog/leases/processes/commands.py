@@ -92,7 +92,8 @@ class Command:
         self._on_report = on_report
         self._socket: socket.socket | None = None
         self._listening: asyncio.Task[None] | None = None
-        self._status = 128 + signal.SIGKILL  # what becomes of a command whose keeper is killed
+        self._keeper: int | None = None
+        self._status: int | None = None
         self._failure: CannotStart | None = None
         self.on_pause: Callable[[int], None] = lambda _: None
         self.group: int | None = None
@@ -129,12 +130,20 @@ class Command:
         self._listening = asyncio.create_task(self._listen(self._socket))
 
     def order(self, kind: Order, *values: Any) -> None:
+        """Safe from any thread."""
         if self._socket:
             with suppress(OSError):  # the keeper has gone, which `_listen` reports
                 self._socket.send(encode(kind, *values))
+                if self._keeper:
+                    os.kill(self._keeper, signal.SIGCONT)  # in case someone has stopped it
 
-    def status(self) -> int:
-        """Once it is over. Raises `CannotStart` if none of it ran."""
+    @property
+    def is_accounted_for(self) -> bool:
+        """Whether the keeper has seen all of its processes end."""
+        return self._status is not None or self._failure is not None
+
+    def status(self) -> int | None:
+        """Once it is over. None if its keeper was killed. Raises `CannotStart` if none of it ran."""
         if self.group is None:
             raise CannotStart(f"Could not start {self._argv[0]!r}: the watchdog that ends it with its lease failed.")
         if self._failure:
@@ -165,7 +174,7 @@ class Command:
     def _note(self, kind: int, *values: Any) -> None:
         match kind:
             case Report.FORKED:
-                self.group = values[0]
+                self.group, self._keeper = values
             case Report.PAUSED:
                 self.on_pause(values[0])
             case Report.EXPIRED:

@@ -11,6 +11,7 @@ class Interrupts:
     def __init__(self) -> None:
         self.drain = asyncio.Event()
         self.stop = asyncio.Event()
+        self.termination: asyncio.Future[int] = asyncio.Future()  # the first signal, unless that is SIGINT
         self._previous: dict[int, Any] = {}
 
     def __enter__(self) -> Self:
@@ -18,7 +19,7 @@ class Interrupts:
             previous = signal.getsignal(number)
             if number != signal.SIGHUP or previous is not signal.SIG_IGN:  # as under nohup
                 self._previous[number] = previous
-                asyncio.get_running_loop().add_signal_handler(number, self._on_signal)
+                asyncio.get_running_loop().add_signal_handler(number, self._on_signal, number)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -26,5 +27,7 @@ class Interrupts:
             asyncio.get_running_loop().remove_signal_handler(number)
             signal.signal(number, previous)
 
-    def _on_signal(self) -> None:
+    def _on_signal(self, number: int) -> None:
+        if number != signal.SIGINT and not self.drain.is_set():
+            self.termination.set_result(int(number))
         (self.stop if self.drain.is_set() else self.drain).set()

@@ -21,7 +21,7 @@ _LAST_CHANCE_S = 0.5  # for a grant that is in flight at an interrupt: one that 
 
 
 async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> int:
-    """The status to exit with. The first signal lets the command finish, and the second stops it."""
+    """The status to exit with. A first signal is passed on unless it is SIGINT, and a second stops the command."""
     if not argv:
         raise InvalidInput("Give a command to run under the lease.")
     fences = ambient_fences(checkout)
@@ -49,7 +49,9 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
 
 async def _run(checkout: Checkout, lease: Lease, argv: Sequence[str], interrupts: Interrupts) -> int:
     try:
-        status = await run_child(checkout, lease, argv, stdin=None, stop=interrupts.stop, foreground=True)
+        status = await run_child(
+            checkout, lease, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
+        )
     except CannotExecute as error:
         logger.warning("%s", error)
         status = error.status

@@ -6,6 +6,8 @@ from contextlib import suppress
 
 from .linux import WATCHDOG_NAME, Process, Tripwire, list_processes, read_process
 
+FREEZE_SIGNAL = signal.SIGURG  # asks a nested keeper to freeze its command; anything else ignores it
+
 _STOPPED = b"T", b"t"
 
 
@@ -49,7 +51,8 @@ class Family:
             return
         signalled: set[int] = set()
         while True:  # until none has forked behind our back
-            self._frozen = [member for member in self._members(with_nested=False) if member.name != WATCHDOG_NAME]
+            members = self._members(with_nested=False)
+            self._frozen = [member for member in members if member.name != WATCHDOG_NAME]
             if self._stopped_before is None:
                 self._stopped_before = {member.pid for member in self._frozen if member.state in _STOPPED}
             running = [each for each in self._frozen if each.state not in _STOPPED and each.pid not in signalled]
@@ -58,8 +61,11 @@ class Family:
             self._signal_group(signal.SIGSTOP)
             signalled.update(stopped)
             if not stopped:
-                self._is_still = not signalled
-                return
+                break
+        self._is_still = not signalled
+        for member in members:
+            if member.name == WATCHDOG_NAME:
+                member.send(FREEZE_SIGNAL)
 
     def thaw(self) -> None:
         members, left_stopped = self._members(with_nested=False), self._stopped_before or set()
@@ -84,8 +90,8 @@ class Family:
     def _members(self, with_nested: bool = True) -> list[Process]:
         """Oldest first, without zombies.
 
-        Nested watchdogs know the enclosing deadlines and keep them. What lies below one is left to it, so that a thaw
-        here cannot wake a command whose own lease has ended meanwhile.
+        Without `with_nested`, what lies below a nested keeper is left to it, so that a thaw here cannot wake a command
+        whose own lease has ended meanwhile. It knows the enclosing deadlines too.
         """
         keeper, present = os.getpid(), list_processes()
         self._strangers &= present
@@ -99,8 +105,8 @@ class Family:
                     stranger_ids.add(process.pid)
         members = children.pop(keeper, [])
         for member in members:
-            if with_nested or member.name != WATCHDOG_NAME:
-                members += children.pop(member.pid, [])
+            is_open = with_nested or member.name != WATCHDOG_NAME
+            members += [child for child in children.pop(member.pid, []) if is_open or child.name == WATCHDOG_NAME]
         return sorted(member for member in members if member.state != b"Z")
 
     def _is_in_our_session(self, group: int, members: list[Process]) -> bool:

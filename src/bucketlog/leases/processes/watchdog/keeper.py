@@ -9,7 +9,7 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-from .family import Family
+from .family import FREEZE_SIGNAL, Family
 from .gate import Gate
 from .linux import adopt_orphans, list_processes
 from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
@@ -64,6 +64,7 @@ class _Keeper:
         os.set_blocking(waking, False)
         signal.set_wakeup_fd(waking, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.signal(FREEZE_SIGNAL, self._freeze_until_told)
         strangers = list_processes()
         self._gate = Gate(launch, descriptors)
         self._family = Family(self._gate.pid, strangers)
@@ -73,7 +74,7 @@ class _Keeper:
     def run(self) -> bytes:
         """The last report."""
         try:
-            self._report(Report.FORKED, self._gate.pid)
+            self._report(Report.FORKED, self._gate.pid, os.getpid())
             while self._step():
                 pass
         finally:
@@ -110,6 +111,9 @@ class _Keeper:
         waits += [self._end_at - uptime, self._look_at - uptime, _WATCHFUL_SLEEP_S if is_watchful else _LONGEST_SLEEP_S]
         self._sleep(min(wait for wait in waits if wait > 0) - (self._now() - uptime), self._holder)
         return True
+
+    def _freeze_until_told(self, *_: object) -> None:
+        self._times = self._times._replace(freeze_at=-_NEVER)
 
     def _is_lingering(self) -> bool:
         """A shell dies of a signal at once, but what it started has a grace to clean up."""

@@ -16,7 +16,7 @@ class Order(IntEnum):
 
 
 class Report(IntEnum):
-    FORKED = 1  # the id of the command's process group
+    FORKED = 1  # the ids of the command's process group and of the keeper
     PAUSED = 2  # the signal that stopped the command
     EXPIRED = 3  # `warn_at` has come, and no later times will count
     NOT_STARTED = 4  # an errno, and the file that it is about
