@@ -1,0 +1,256 @@
+"""A command either runs or is known not to have, and none of its processes outlasts it."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from command_stage import BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, parent_of
+from waiting import until
+
+import bucketlog
+from bucketlog import aio, errors, host
+from bucketlog.leases.acquisition import acquire
+from bucketlog.leases.processes import commands
+from bucketlog.leases.processes.children import run_child
+from bucketlog.leases.tenure import Tenure
+
+UNTIL_GO = "until [ -e go ]; do sleep 0.02; done"
+
+
+@pytest.fixture
+def stage(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    yield (stage := Stage(tmp_path))
+    stage.close()
+    commands.watchdog.dismiss()
+
+
+def run_job(stage, argv, before=lambda: None, **options):
+    async def run():
+        async with await aio.open(stage.folder) as db:
+            lease = await acquire(db._checkout, "lock/job")
+            try:
+                before()
+                return await run_child(db._checkout, Tenure(lease), argv, cwd=stage.folder, **options)
+            finally:
+                await lease.abandon()
+
+    return asyncio.run(run())
+
+
+def write_program(stage, content, mode=0o755):
+    (path := stage.folder / "program").write_bytes(content)
+    path.chmod(mode)
+
+
+def prepare_watchdog(monkeypatch, code):
+    commands.watchdog.dismiss()
+    monkeypatch.setattr(commands, "_SERVE", f"{code}\n{commands._SERVE}")
+
+
+def kill_everything_above(pid, holder):
+    """All are stopped first, so that none can act on the death of another."""
+    above = [parent_of(pid)]
+    while above[-1] != holder.pid:
+        above.append(parent_of(above[-1]))
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for each in above:
+            os.kill(each, number)
+    holder.wait()
+    until(lambda: not any(map(is_alive, above)))
+
+
+@pytest.mark.parametrize(
+    ("content", "mode", "cause", "status"),
+    [
+        (None, 0, "No such file", 127),
+        (b"#!/bin/sh\n", 0o644, "Permission denied", 126),
+        (b"#!/no/such/shell\n", 0o755, "'/no/such/shell': No such file", 127),
+        (b"#!/bin/sh\r\n", 0o755, r"'/bin/sh\\r': No such file", 127),
+        (b"#!/usr/bin/env no-such-shell\n", 0o755, "'no-such-shell': No such file", 127),
+        (b"\x7fELF\0\0\0\0", 0o755, "Exec format error", 126),
+    ],
+)
+def test_a_program_that_cannot_run_says_why_and_lock_exits_as_a_shell_would(stage, content, mode, cause, status):
+    if content:
+        write_program(stage, content, mode)
+    with pytest.raises(errors.CannotStart, match=cause):
+        run_job(stage, ["./program"])
+    lock = stage.start(BUCKETLOG, "lock", "x", "--", "./program", stderr=subprocess.PIPE)
+    assert "./program" in lock.communicate()[1] and lock.returncode == status
+
+
+@pytest.mark.parametrize("first_line", [b"#!/bin/sh", b"#!/usr/bin/env sh", b"#!/usr/bin/env -S sh -u", b""])
+@pytest.mark.parametrize("status", [126, 127])
+def test_a_commands_own_126_or_127_is_its_status(stage, first_line, status):
+    write_program(stage, first_line + b"\nexit $1\n")
+    assert run_job(stage, ["./program", str(status)]) == status
+
+
+@pytest.mark.parametrize("trouble", ["folder", "fence", "no python", "watchdog fails", "long variable"])
+def test_a_runners_own_trouble_starts_nothing(stage, monkeypatch, trouble):
+    def cause_trouble():
+        commands.watchdog.dismiss()
+        if trouble == "folder":
+            shutil.rmtree(folder := stage.folder / ".bucketlog/leases", ignore_errors=True)
+            folder.touch()
+        elif trouble == "fence":
+            ended = {"store_id": "", "name": "lock/x", "generation": 1, "deadline_file": str(stage.folder / "gone")}
+            monkeypatch.setenv("BUCKETLOG_FENCES", json.dumps([ended]))
+        elif trouble == "long variable":
+            monkeypatch.setenv("LONG", "x" * 2**20)
+        else:
+            monkeypatch.setattr(sys, "executable", "/no/python" if trouble == "no python" else shutil.which("false"))
+
+    with pytest.raises(errors.CannotStart):
+        run_job(stage, ["touch", "ran"], cause_trouble)
+    assert not stage.has("ran")
+
+
+def test_a_command_inherits_nothing_of_the_watchdogs(stage):
+    script = "exec > seen; ls /proc/$$/fd; grep -E 'SigIgn|SigBlk' /proc/$$/status"
+    subprocess.run(["sh", "-c", script], cwd=stage.folder, check=True)
+    plain = stage.read("seen")
+    assert run_job(stage, ["sh", "-c", script]) == 0
+    assert stage.read("seen") == plain
+
+
+def test_a_watchdog_that_is_killed_costs_no_command(stage):
+    script = "kill -KILL $(cut -d ' ' -f 4 /proc/$PPID/stat); sleep 0.2; exit 4"
+    assert [run_job(stage, ["sh", "-c", script]) for _ in range(2)] == [4, 4]
+
+
+def test_nothing_that_a_command_started_outlasts_it(stage):
+    holder, bystander = stage.lock(f"{ESCAPE_ALL} {UNTIL_GO}"), stage.start("sh", "tick", "bystander")
+    stage.see_ticking(*ESCAPES)
+    (stage.folder / "go").touch()
+    assert holder.wait() == 0
+    assert not any(is_alive(stage.pid(name)) for name in ESCAPES)
+    stage.see_ticking("bystander")
+    assert bystander.poll() is None and not stage.has("bystander.got")
+
+
+@pytest.mark.parametrize("blow", [signal.SIGSTOP, signal.SIGKILL])
+def test_processes_that_left_the_group_are_warned_and_dead_before_a_takeover(stage, blow):
+    holder = stage.lock(f"{ESCAPE_ALL} wait", ttl=3)
+    stage.see_ticking(*ESCAPES)
+    holder.send_signal(blow)
+    with bucketlog.open(stage.folder) as db, db.lease("x", wait=60):
+        assert not any(is_alive(stage.pid(name)) for name in ESCAPES)
+    assert all(stage.has(f"{name}.got") for name in ESCAPES)
+
+
+def test_a_command_dies_with_its_holder_and_watchdog(stage):
+    holder = stage.lock(f"echo $$ > top.pid; {ESCAPE_ALL} wait")
+    stage.see_ticking(*ESCAPES)
+    keeper = parent_of(stage.pid("top"))
+    # Each process group that the keeper has noticed takes two descriptors that signal it.
+    owned = lambda: sum("020001" in path.read_text() for path in Path(f"/proc/{keeper}/fdinfo").iterdir())  # noqa: E731
+    until(lambda: owned() >= len(ESCAPES))
+    kill_everything_above(stage.pid("top"), holder)
+    stage.see_dead("top", *ESCAPES)
+
+
+def test_the_next_command_kills_what_no_keeper_saw_and_nothing_else(stage):
+    other = stage.lock("sh tick other", name="other")
+    holder = stage.lock(f"echo $$ > top.pid; {UNTIL_GO}; setsid sh -c 'env -i /bin/sh tick bare & sh tick late'")
+    os.kill(parent_of(stage.pid("top")), signal.SIGSTOP)
+    stage.see_ticking("other")
+    (stage.folder / "go").touch()
+    holder.send_signal(signal.SIGSTOP)
+    stage.see_ticking("late", "bare")
+    kill_everything_above(stage.pid("top"), holder)
+    copy = stage.folder / "copy"
+    shutil.copytree(stage.folder / ".bucketlog", copy / ".bucketlog")
+    for folder in copy, stage.folder:
+        assert stage.start(BUCKETLOG, "-C", folder, "lock", "next", "--", "true").wait() == 0
+    stage.see_dead("late", "bare")
+    stage.see_ticking("other")
+    assert other.poll() is None
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_lock_passes_on_a_first_signal_and_holds_the_lease_until_the_command_ends(stage, number):
+    holder = stage.lock(f"trap 'echo > got' {number.name[3:]}; echo > ready; {UNTIL_GO}; exit 3")
+    stage.read("ready")
+    holder.send_signal(number)
+    stage.read("got")
+    with bucketlog.open(stage.folder) as db:
+        assert [lease.name for lease in db.leases()] == ["x"]
+        (stage.folder / "go").touch()
+        assert holder.wait() == 3
+        until(lambda: not db.leases())
+
+
+def test_a_service_under_a_shell_gets_time_to_clean_up(stage):
+    (stage.folder / "service").write_text(f"trap 'sleep 0.3; echo > clean; exit' TERM; echo > ready; {UNTIL_GO}")
+    holder = stage.lock("sh service; true")
+    stage.read("ready")
+    holder.terminate()
+    assert holder.wait() == 128 + signal.SIGTERM and stage.has("clean")
+
+
+def test_a_system_without_waitid_or_proc_still_ends_the_group(stage, monkeypatch):
+    monkeypatch.delattr(os, "waitid")
+    prepare_watchdog(monkeypatch, "import os, sys; del os.waitid; sys.platform = 'darwin'; os.readlink = str")
+    assert run_job(stage, ["sh", "-c", "sh tick plain & until [ -e plain.ticks ]; do sleep 0.02; done; exit 4"]) == 4
+    stage.see_dead("plain")
+
+
+def test_the_watchdog_counts_a_sleep_that_only_the_wall_clock_shows(stage, monkeypatch):
+    slept = f"os.path.exists({str(stage.folder / 'slept')!r})"
+    prepare_watchdog(monkeypatch, f"import os, time; wall = time.time; time.time = lambda: wall() + 3600 * {slept}")
+
+    async def run():
+        async with await aio.open(stage.folder) as db:
+            lease = await acquire(db._checkout, "lock/x")
+            script = "trap '' TERM; touch slept; sleep 20; touch overlapped"
+            await run_child(db._checkout, lease, ["sh", "-c", script], cwd=stage.folder)
+
+    with pytest.raises(errors.LeaseLost):
+        asyncio.run(run())
+    assert not stage.has("overlapped")
+
+
+def boot_id_given(files, shared_memory, **environ):
+    """In a new process, whose /proc has those files. None hides one."""
+    code = f"""
+import builtins, io
+from bucketlog import host
+def fake(path, *rest, real=open):
+    text = {files!r}.get(path, "")
+    return real("/hidden") if text is None else io.StringIO(text) if text else real(path, *rest)
+builtins.open, host._SHARED_MEMORY = fake, {str(shared_memory)!r}
+print(host.boot_id())"""
+    return subprocess.check_output([sys.executable, "-c", code], env=os.environ | environ, text=True).strip()
+
+
+def test_each_time_namespace_has_a_clock_name_of_its_own(tmp_path):
+    offsets = ["monotonic 5 0\nboottime 0 0\n", "monotonic 0 0\nboottime 900 0\n", "monotonic 0 0\nboottime 900 1\n"]
+    names = [boot_id_given({"/proc/self/timens_offsets": text}, tmp_path) for text in offsets]
+    assert len(set(names)) == 3
+    assert names[0] == Path("/proc/sys/kernel/random/boot_id").read_text().strip()  # as 0.1.0 names it
+
+
+def test_a_hidden_boot_id_has_a_stand_in_that_no_other_boot_shares(tmp_path):
+    hidden = {"/proc/sys/kernel/random/boot_id": None}
+    (this_boot := tmp_path / "this").mkdir()
+    (next_boot := tmp_path / "next").mkdir()
+    names = [boot_id_given(hidden, memory) for memory in (this_boot, this_boot, next_boot, "/none", "/none")]
+    assert names[0] == names[1] and len(set(names)) == 4
+    assert boot_id_given(hidden, "/none", BUCKETLOG_BOOT=host.boot_name()) == host.boot_id()
+
+
+def test_macos_needs_no_sysctl_on_the_path(tmp_path, monkeypatch):
+    asked = []
+    monkeypatch.setenv("PATH", "/usr/bin:/bin")
+    monkeypatch.setattr(sys, "platform", "darwin")
+    answer = subprocess.CompletedProcess([], 0, "uuid\n")
+    monkeypatch.setattr(subprocess, "run", lambda argv, env, **_: asked.extend(env["PATH"].split(":")) or answer)
+    assert host.boot_name.__wrapped__() == "uuid" and "/usr/sbin" in asked
