@@ -58,6 +58,8 @@ def _system_boot_name() -> str:
 def _invented_boot_name() -> str:
     """This user's processes share it through memory that no boot outlives, if they can."""
     name, link = os.urandom(16).hex(), f"{_SHARED_MEMORY}/bucketlog-boot-{os.geteuid()}"
+    if not os.path.ismount(_SHARED_MEMORY):  # as in a chroot, where it is a folder on disk
+        return name
     with suppress(OSError):
         os.symlink(name, link)
     with suppress(OSError):

@@ -21,6 +21,10 @@ ESCAPES = {
     "daemon": "(setsid env -i /bin/sh -c '/bin/sh tick daemon &' <&- >&- 2>&- &);",
 }
 ESCAPE_ALL = " ".join(ESCAPES.values())
+# Run first in a watchdog, it takes away /proc, prctl and the rest. Linux's `ps` stands in for the other.
+AS_ON_MACOS = """import fcntl, os, sys
+sys.platform, sys.modules["ctypes"], os.readlink = "darwin", None, str
+del os.waitid, os.pipe2, fcntl.F_SETSIG"""
 
 
 def stat(pid):

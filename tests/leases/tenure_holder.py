@@ -1,4 +1,4 @@
-"""Runs a shell script under a tenure, as a runner does. It takes steps from its input, and prints how the script ended."""
+"""Runs a shell script under a tenure, as a runner does. It obeys its input, and prints how the script ended."""
 
 import asyncio
 import sys
@@ -7,6 +7,7 @@ import time
 from bucketlog import aio
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.acquisition import acquire
+from bucketlog.leases.processes import commands
 from bucketlog.leases.processes.children import run_child
 from bucketlog.leases.tenure import Tenure
 
@@ -30,7 +31,8 @@ async def obey(checkout, tenure, stop):
         print("suspended" if tenure.is_suspended else "done", flush=True)
 
 
-async def main(ttl, script):
+async def main(ttl, script, preparation):
+    commands._SERVE = f"{preparation}\n{commands._SERVE}"
     async with await aio.open(".") as db:
         tenure, stop = Tenure(await acquire(db._checkout, "lock/job", float(ttl), 60)), asyncio.Event()
         obeying = asyncio.create_task(obey(db._checkout, tenure, stop))

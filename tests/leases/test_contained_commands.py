@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from command_stage import BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, parent_of
+from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, parent_of
 from waiting import until
 
 import bucketlog
@@ -196,11 +196,26 @@ def test_a_service_under_a_shell_gets_time_to_clean_up(stage):
     assert holder.wait() == 128 + signal.SIGTERM and stage.has("clean")
 
 
-def test_a_system_without_waitid_or_proc_still_ends_the_group(stage, monkeypatch):
+def test_a_system_without_waitid_or_proc_ends_what_left_the_group(stage, monkeypatch):
     monkeypatch.delattr(os, "waitid")
-    prepare_watchdog(monkeypatch, "import os, sys; del os.waitid; sys.platform = 'darwin'; os.readlink = str")
-    assert run_job(stage, ["sh", "-c", "sh tick plain & until [ -e plain.ticks ]; do sleep 0.02; done; exit 4"]) == 4
-    stage.see_dead("plain")
+    prepare_watchdog(monkeypatch, AS_ON_MACOS)
+    names = ["plain", "timeout", "setsid", "orphan"]
+    ticking = " && ".join(f"[ -e {name}.ticks ]" for name in names)
+    # The last step can be told from a stranger only by its session, and the one before only by having been seen.
+    script = f"""sh tick plain & timeout 600 sh tick timeout & setsid sh tick setsid &
+        until [ -e seen ]; do sleep 0.02; done; (timeout 600 sh tick orphan &)
+        until {ticking}; do sleep 0.02; done; exit 4"""
+    noting = f"""import subprocess; run = subprocess.run
+def noting(*words, **options):
+    if b"sh tick setsid\\n" in (done := run(*words, **options)).stdout:
+        open({str(stage.folder / "seen")!r}, "w").close()
+    return done
+subprocess.run = noting"""
+    prepare_watchdog(monkeypatch, noting)
+    bystander = stage.start("sh", "tick", "bystander")
+    assert run_job(stage, ["sh", "-c", script]) == 4
+    assert not any(is_alive(stage.pid(name)) for name in names)
+    assert bystander.poll() is None
 
 
 def test_the_watchdog_counts_a_sleep_that_only_the_wall_clock_shows(stage, monkeypatch):
@@ -221,7 +236,8 @@ def test_the_watchdog_counts_a_sleep_that_only_the_wall_clock_shows(stage, monke
 def boot_id_given(files, shared_memory, **environ):
     """In a new process, whose /proc has those files. None hides one."""
     code = f"""
-import builtins, io
+import builtins, io, os
+os.path.ismount = lambda path: not path.endswith("disk")
 from bucketlog import host
 def fake(path, *rest, real=open):
     text = {files!r}.get(path, "")
@@ -238,11 +254,36 @@ def test_each_time_namespace_has_a_clock_name_of_its_own(tmp_path):
     assert names[0] == Path("/proc/sys/kernel/random/boot_id").read_text().strip()  # as 0.1.0 names it
 
 
+def in_namespaces(*options):
+    """The words to put before a command."""
+    words = ["unshare", "--map-root-user", "--fork", *options]
+    if not shutil.which("unshare") or subprocess.call([*words, "true"]):
+        pytest.skip("this user cannot make such namespaces")
+    return words
+
+
+def test_a_time_namespace_that_is_ahead_does_not_take_a_live_lease(stage):
+    ahead = in_namespaces("--time", "--boottime", "900")
+    holder = stage.lock(f"echo > ready; {UNTIL_GO}", ttl=300)
+    stage.read("ready")
+    for before in [], ahead:
+        assert stage.start(*before, BUCKETLOG, "lock", "x", "-n", "--", "true").wait() == 5
+    (stage.folder / "go").touch()
+    assert holder.wait() == 0
+
+
+def test_a_service_that_sees_only_processes_in_proc_can_lock_and_write(stage):
+    hiding = 'mount -t proc -o subset=pid proc /proc && mount -t tmpfs tmpfs /dev/shm && exec "$@"'
+    service = in_namespaces("--mount", "--pid", "sh", "-c", hiding, "-")
+    assert stage.start(*service, BUCKETLOG, "lock", "x", "--", BUCKETLOG, "put", "k", "1").wait() == 0
+
+
 def test_a_hidden_boot_id_has_a_stand_in_that_no_other_boot_shares(tmp_path):
     hidden = {"/proc/sys/kernel/random/boot_id": None}
     (this_boot := tmp_path / "this").mkdir()
     (next_boot := tmp_path / "next").mkdir()
-    names = [boot_id_given(hidden, memory) for memory in (this_boot, this_boot, next_boot, "/none", "/none")]
+    (disk := tmp_path / "disk").mkdir()
+    names = [boot_id_given(hidden, memory) for memory in (this_boot, this_boot, next_boot, disk, disk)]
     assert names[0] == names[1] and len(set(names)) == 4
     assert boot_id_given(hidden, "/none", BUCKETLOG_BOOT=host.boot_name()) == host.boot_id()
 

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from command_stage import BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
+from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
 from waiting import until
 
 import bucketlog
@@ -20,10 +20,10 @@ from bucketlog.leases.processes.strays import create_marker
 
 
 class Holder:
-    def __init__(self, stage, script, ttl=30):
+    def __init__(self, stage, script, ttl=30, preparation=""):
         program = Path(__file__).with_name("tenure_holder.py")
         self.process = stage.start(
-            sys.executable, program, str(ttl), script, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            sys.executable, program, str(ttl), script, preparation, stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
 
     def do(self, step):
@@ -90,6 +90,22 @@ def test_a_frozen_job_is_killed_without_being_woken(stage, ending):
     assert [stage.ticks(name) for name in ESCAPES] == counts
     assert list(stage.folder.glob("*.got")) == []
     until(lambda: not list(stage.folder.glob(".bucketlog/leases/deadline-*")))
+
+
+def test_a_system_without_proc_freezes_thaws_and_kills_what_left_the_group(stage):
+    names = ["plain", "timeout", "setsid"]
+    holder = Holder(stage, f"{' '.join(map(ESCAPES.get, names))} wait", preparation=AS_ON_MACOS)
+    stage.see_ticking(*names)
+    holder.do("lose")
+    stage.see_frozen(*names)
+    holder.do("resume")
+    stage.see_ticking(*names)
+    holder.do("lose")
+    counts = stage.see_frozen(*names)
+    holder.do("end")
+    assert holder.says() == "lost"
+    assert not any(is_alive(stage.pid(name)) for name in names)
+    assert [stage.ticks(name) for name in names] == counts
 
 
 def test_a_job_that_ends_while_suspended_gives_its_status(stage):
@@ -165,7 +181,7 @@ class Parent:
         self.fence = InheritedFence(ParentLease(b"ours".hex(), "lock/x", 7, str(self.path)), store_id, self.clocks)
 
     def write(self, generation, deadline, can_resume=True):
-        stamp = dict(generation=generation, warn_at=deadline, deadline=deadline, can_resume=can_resume)
+        stamp = {"generation": generation, "warn_at": deadline, "deadline": deadline, "can_resume": can_resume}
         self.path.write_text(json.dumps(stamp | {"boot_id": self.clocks.boot_id(), "booted_at": 4900.0}))
 
 
@@ -209,4 +225,5 @@ def test_the_wall_clock_can_shorten_an_inherited_deadline_but_not_extend_it(tmp_
     if holds:
         parent.fence.check()
     else:
-        pytest.raises(LeaseLost, parent.fence.check)
+        with pytest.raises(LeaseLost):
+            parent.fence.check()

@@ -108,11 +108,11 @@ def test_promise_2_a_command_that_exits_0_on_sigterm_is_no_success(shell, store)
     assert shell.read("got") == "term"
 
 
-def test_the_first_signal_drains_and_the_second_stops(shell):
+def test_a_first_sigint_drains_and_a_second_signal_stops(shell):
     for signals, status in (1, 7), (2, 130):
         holder = shell.lock(PATIENT, "-n", ttl=30, stderr=subprocess.PIPE)
         shell.read("pid")
-        holder.terminate()
+        holder.send_signal(signal.SIGINT)
         assert "signal again" in holder.stderr.readline()
         holder.terminate() if signals == 2 else (shell.folder / "go").touch()
         assert holder.wait() == status

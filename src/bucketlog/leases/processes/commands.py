@@ -60,7 +60,8 @@ class _Watchdog:
 
     def fork_keeper(self, descriptors: list[int]) -> None:
         with self._lock:
-            socket.send_fds(self.start(), [b"\n"], descriptors)
+            socket.send_fds(requests := self.start(), [b"\n"], descriptors)
+            requests.recv(1)  # macOS can destroy a socket that its sender closes before it has been received
 
     def dismiss(self) -> None:
         """Its keepers carry on."""
@@ -187,8 +188,9 @@ class Command:
 
 def _socket_pair() -> tuple[socket.socket, socket.socket]:
     ours, theirs = socket.socketpair()
-    theirs.setblocking(True)  # whatever `socket.setdefaulttimeout` says
-    _sockets.update([ours, theirs])
+    for each in ours, theirs:
+        each.setblocking(True)  # whatever `socket.setdefaulttimeout` says
+        _sockets.add(each)
     return ours, theirs
 
 

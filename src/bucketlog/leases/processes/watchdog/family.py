@@ -1,10 +1,12 @@
-"""All of a command's processes: the keeper's descendants, or without /proc only the command's process group."""
+"""All of a command's processes: the keeper's descendants, and the command's process group."""
 
 import os
 import signal
+import sys
 from contextlib import suppress
 
 from .linux import WATCHDOG_NAME, Process, Tripwire, list_processes, read_process
+from .listing import Listing
 
 FREEZE_SIGNAL = signal.SIGURG  # asks a nested keeper to freeze its command; anything else ignores it
 
@@ -16,6 +18,7 @@ class Family:
         """`strangers` were there before the command. Nobody joins a family later, so they are never read again."""
         self._group: int | None = group
         self._strangers = strangers
+        self._listing = None if sys.platform == "linux" else Listing()
         self._tripwires = {group: Tripwire(group)}
         self._frozen: list[Process] = []
         self._is_still = False  # the last look found every process stopped
@@ -83,9 +86,10 @@ class Family:
         self._signal_group(signal.SIGKILL)
         return any(killed)
 
-    def has_group(self) -> bool:
+    def has_others(self) -> bool:
+        """Whether any may be left although the keeper has no children."""
         self.note_reaped()
-        return self._group is not None
+        return self._group is not None or bool(self._listing and self._members())
 
     def _members(self, with_nested: bool = True) -> list[Process]:
         """Oldest first, without zombies.
@@ -93,6 +97,14 @@ class Family:
         Without `with_nested`, what lies below a nested keeper is left to it, so that a thaw here cannot wake a command
         whose own lease has ended meanwhile. It knows the enclosing deadlines too.
         """
+        children = self._listing.children(self._group) if self._listing else self._read_children()
+        members = children.pop(os.getpid(), [])
+        for member in members:
+            is_open = with_nested or member.name != WATCHDOG_NAME
+            members += [child for child in children.pop(member.pid, []) if is_open or child.name == WATCHDOG_NAME]
+        return sorted(member for member in members if member.state != b"Z")
+
+    def _read_children(self) -> dict[int, list[Process]]:
         keeper, present = os.getpid(), list_processes()
         self._strangers &= present
         stranger_ids = {0} | {pid for pid, _ in self._strangers} - {keeper}
@@ -103,11 +115,7 @@ class Family:
                 if process.parent in stranger_ids:
                     self._strangers.add(entry)
                     stranger_ids.add(process.pid)
-        members = children.pop(keeper, [])
-        for member in members:
-            is_open = with_nested or member.name != WATCHDOG_NAME
-            members += [child for child in children.pop(member.pid, []) if is_open or child.name == WATCHDOG_NAME]
-        return sorted(member for member in members if member.state != b"Z")
+        return children
 
     def _is_in_our_session(self, group: int, members: list[Process]) -> bool:
         """Whether the group lies in a session that the keeper or the command made, which nobody else can enter."""
@@ -125,5 +133,5 @@ class Family:
 
 
 def _is_stopped(process: Process) -> bool:
-    now = read_process(process.pid)
+    now = process.reread()
     return now is not None and now.state in _STOPPED

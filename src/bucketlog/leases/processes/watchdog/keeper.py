@@ -103,7 +103,7 @@ class _Keeper:
         if now < times.freeze_at and self._state is not State.RUNNING:
             self._gate.open() if self._state is State.GATED else self._family.thaw()
             self._state = State.RUNNING
-        if uptime >= self._look_at and self._state is State.RUNNING:
+        if uptime >= self._look_at and self._state is not State.GATED:
             self._family.lay_tripwires()
             self._look_at = uptime + min(_LONGEST_LOOK_S, _FIRST_LOOK_S + (uptime - self._started_at) / 4)
         is_watchful = self._state is State.FROZEN or self._status is not None
@@ -120,7 +120,7 @@ class _Keeper:
         if not self._was_signalled or self._state is not State.RUNNING:
             return False
         self._end_at = min(self._end_at, self._now() + GRACE_S)
-        return self._has_children or self._family.has_group()
+        return self._has_children or self._family.has_others()
 
     def _read(self, holder: socket.socket) -> None:
         data = b""
@@ -172,7 +172,7 @@ class _Keeper:
 
     def _kill(self) -> None:
         give_up_at, idle_rounds = self._now() + _LONGEST_DYING_S, 0
-        while self._has_children or self._family.has_group():
+        while self._has_children or self._family.has_others():
             # One look can miss a process whose parent died during it. What several cannot kill is another user's.
             idle_rounds = 0 if self._family.kill() else idle_rounds + 1
             if self._status is not None and (idle_rounds > 2 or self._now() >= give_up_at):

@@ -24,9 +24,12 @@ class Process(NamedTuple):
     state: bytes
     name: bytes
 
+    def reread(self) -> "Process | None":
+        return read_process(self.pid)
+
     def send(self, number: int) -> bool:
         """False if it is gone, even if its id is in use again, or is not ours to signal."""
-        now = read_process(self.pid)
+        now = self.reread()
         if now is None or now.started_at != self.started_at:
             return False
         try:

@@ -21,6 +21,7 @@ def serve(clock: int) -> None:
     requests = socket.socket(fileno=0)
     while descriptors := socket.recv_fds(requests, 1, _MOST_DESCRIPTORS)[1]:
         with suppress(OSError):  # the holder then sees its socket close
+            requests.send(b"\n")
             if os.fork() == 0:
                 try:
                     os.dup2(1, 0)
