@@ -1,0 +1,62 @@
+"""History is dropped only by a time that two sources say has come."""
+
+import asyncio
+
+import pytest
+from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of
+
+from bucketlog.log.timekeeping import PROOF_S
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+MONTH_S = 30 * 86_400
+
+
+async def make_history(db):
+    for _ in range(3):
+        await fill(db, 10)
+        await db.snapshot()
+
+
+def oldest_commit(world):
+    return head_of(world).index.snapshots[0].commit
+
+
+@pytest.mark.parametrize("seconds", [12, 120])
+@pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
+@virtual
+async def test_a_spell_of_wrong_dates_drops_no_history(error_s, seconds):
+    with World(tuning=UNASKED) as world:
+        old = await world.start("old")
+        await make_history(old.db)
+        world.bucket.clock_error_s = error_s
+        new = await world.start("new")
+        await make_history(new.db)
+        await asyncio.sleep(seconds)
+        world.bucket.clock_error_s = 0
+        await make_history(old.db)
+        await asyncio.sleep(30)
+        assert oldest_commit(world) == 0
+
+
+@pytest.mark.parametrize(("machine_s", "bucket_s"), [(0, MONTH_S), (MONTH_S, 0), (-MONTH_S, MONTH_S)])
+@virtual
+async def test_gc_under_a_wrong_date_drops_no_history(machine_s, bucket_s):
+    with World(tuning=ON_REQUEST) as world:
+        await make_history((await world.start("a")).db)
+        world.machine("b").clock.wall_error_s, world.bucket.clock_error_s = machine_s, bucket_s
+        node = await world.start("b")
+        await node.db.put("dated", "by the wrong clock")
+        assert (await node.db.gc()).snapshots_dropped == oldest_commit(world) == 0
+
+
+@virtual
+async def test_the_bucket_overrules_a_machine_once_it_has_kept_to_its_date():
+    with World(tuning=ON_REQUEST) as world:
+        node = await world.start("a", follow=False)
+        await make_history(node.db)
+        world.bucket.clock_error_s = MONTH_S
+        await node.db.sync()
+        await asyncio.sleep(PROOF_S + 1)
+        await node.db.gc()
+        assert oldest_commit(world) == 30
