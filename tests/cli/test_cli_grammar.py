@@ -126,6 +126,8 @@ def test_help_version_and_usage_errors(nowhere):
 
 OFFERS = {
     "-C . jo": {"job", "join"},
+    "schedule p": {"pause"},
+    "schedule apply --p": {"--prune"},
     "job s": {"submit", "show"},
     "scan a --rev": {"--reverse"},
     "job list --state c": {"cancelled"},

@@ -6,6 +6,7 @@ import pytest
 from job_world import start_runner, until
 from msgspec.structs import replace
 
+from bucketlog import Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -136,3 +137,19 @@ async def test_a_change_from_a_machine_with_a_wrong_clock_starts_from_now(world,
     await engineer.run(engineer.db.schedules.apply(starts.definition(schedule="* * * * *", missed="all")))
     await asyncio.sleep(70)
     assert starts.ids == ["job@2027-01-15T08:01:00Z"]
+
+
+@virtual
+async def test_a_delay_is_refused_while_the_buckets_dates_keep_changing(world):
+    async def drift():
+        while True:
+            world.bucket.clock_error_s += MONTH_S
+            await asyncio.sleep(5)
+
+    await world.start("engineer", follow=False)
+    drifting = asyncio.create_task(drift())
+    engineer = await world.start("engineer", follow=False)
+    with pytest.raises(Unavailable, match="dates keep changing"):
+        await engineer.run(engineer.db.jobs.submit("job", delay=300))
+    drifting.cancel()
+    assert await engineer.db.jobs.list() == []

@@ -5,9 +5,12 @@ import json
 
 import pytest
 from job_world import start_runner
+from msgspec import Raw
+from msgspec.structs import replace
 
 from bucketlog import InvalidInput
-from bucketlog.jobs import cron, keys, ledger
+from bucketlog.jobs import cron, keys, ledger, schedules
+from bucketlog.jobs.schedules import Entry, Terms
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.environment import EPOCH_S
@@ -193,3 +196,20 @@ async def test_0_1_0_reads_the_mark_as_a_time_before_which_it_owes_nothing(world
     assert next_slot_of_0_1_0("0 12 * * *") == next_slot_of_0_1_0("* * * * * *") == 4 * 3600
     await db.schedules.pause("job")
     assert next_slot_of_0_1_0("* * * * * *") > 900 * 365 * 86_400
+
+
+@virtual
+async def test_a_runner_that_lacks_the_zone_leaves_the_schedule_to_others(world, starts, caplog):
+    runner = await start_runner(world, "a", starts.definition())
+    checkout = runner.db._checkout
+    standing = schedules.started(Terms("* * * * *", "UTC", "latest", Raw(b"null")), EPOCH_S)
+    record = replace(standing.record, terms=replace(standing.record.terms, timezone="America/Newer"))
+    await checkout.commit(Entry("job", None, None, 0).saving(replace(standing, record=record)))
+    await asyncio.sleep(70)
+    await runner.db.jobs.submit("job", "by hand")
+    assert (await runner.db.jobs.wait("by hand")).state == "done"
+    assert starts.ids == ["by hand"]
+    assert "leaves the schedule of 'job' to others" in caplog.text
+    assert [each.timezone for each in await runner.db.schedules.list()] == ["America/Newer"]
+    with pytest.raises(InvalidInput, match="zone data"):
+        await runner.db.schedules.pause("job")

@@ -89,6 +89,11 @@ def test_an_hour_that_is_repeated_runs_once_unless_the_schedule_is_hourly():
     assert slots("@hourly", "2027-11-07T04:30Z", "2027-11-07T07:30Z") == ["11-07T05:00", "11-07T06:00", "11-07T07:00"]
 
 
+def test_a_fixed_time_with_seconds_runs_once_through_a_change_of_the_clocks():
+    assert slots("15 30 1 * * *", "2027-11-07T00:00Z", "2027-11-08T00:00Z") == ["11-07T05:30"]
+    assert slots("15 30 2 * * *", "2027-03-14T00:00Z", "2027-03-15T00:00Z") == ["03-14T07:00"]
+
+
 def test_a_long_gap_is_bounded():
     assert slots("* * * * *", "2000-01-01T00:00Z", "2027-01-01T00:00Z", "latest") == ["01-01T00:00"]
     assert len(slots("* * * * *", "2000-01-01T00:00Z", "2027-01-01T00:00Z")) == cron.MAX_MISSED_SLOTS

@@ -101,7 +101,10 @@ class Planner:
     def _standing(self, entry: Entry) -> Standing | None:
         if entry.record is None:
             return None
-        cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)
+        try:
+            cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)
+        except InvalidInput as error:
+            raise InvalidInput(f"Update this machine's zone data to change {entry.name!r}. {error}") from None
         return entry.standing(self._view, entry.record, self._now, self._latest)
 
     def _as_stored(self, entry: Entry) -> Standing | None:
