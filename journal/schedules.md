@@ -67,4 +67,4 @@ schedules for an hour after every restart of a machine whose date is a few secon
   01:30:15 ran twice in autumn.
 
 With 1,500 names, the commit for one shared slot takes 69 ms of CPU to plan on one runner. Every other runner spends
-about 18 ms following it, where 0.1.0 spent about 1 ms.
+about 6 ms following it, where 0.1.0 spent about 1 ms.

@@ -15,6 +15,7 @@ from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.management import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
+from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.jobs.skills import Skills
 from bucketlog.local.copy import View
@@ -46,10 +47,12 @@ class _Expiry(Struct, gc=False):
 
 
 class Chores:
-    def __init__(self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition]) -> None:
+    def __init__(
+        self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
+    ) -> None:
         self._checkout = checkout
         self._board = board
-        self._scheduler = Scheduler(checkout, board, definitions)
+        self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
     def upcoming(self, now: float) -> Iterator[Chore]:
         board, clock = self._board, self._checkout.remote.clock
@@ -59,7 +62,8 @@ class Chores:
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
-        yield Chore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - clock.time())
+        earliest, _ = clock.proven_bounds()
+        yield Chore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
 
     async def requeue_orphans(self) -> None:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.remote.clock.present()
@@ -72,12 +76,12 @@ class Chores:
 
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
-        checkout, now = self._checkout, self._checkout.remote.time()
+        checkout, (now, _) = self._checkout, self._checkout.remote.clock.proven_bounds()
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         await checkout.commit(Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger"))
-        unused, (earliest, _) = self._board.unused_skills(), checkout.remote.clock.proven_bounds()
-        expired = await read_whole_ledger(checkout, lambda view: _expired(view, earliest), None) + unused
+        unused = self._board.unused_skills()
+        expired = await read_whole_ledger(checkout, lambda view: _expired(view, now), None) + unused
         for start in range(0, len(expired), _BATCH_JOBS):
             batch = expired[start : start + _BATCH_JOBS]
             deletions = ledger.writes_of({key: None for key, _ in batch})

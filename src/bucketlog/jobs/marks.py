@@ -36,6 +36,7 @@ class OldMark(Struct, frozen=True, gc=False):
 STOPPED: Final = Mark(_NEVER, 0)
 
 
+@lru_cache(maxsize=256)  # marks that moved together are equal
 def decode(value: bytes) -> Mark | OldMark:
     seconds, fraction = divmod(round(ledger.decode(value, float) * _FRACTION), _FRACTION)
     return Mark(seconds + 1, (fraction - _OFFSET_BIAS_MINUTES) * 60) if fraction else OldMark(seconds)
@@ -63,6 +64,7 @@ def first_after(schedule: str, timezone: str, now: float, last: Mark | None) -> 
     return mark_at(timezone, cron.next_slot(schedule, timezone, after))
 
 
+@lru_cache(maxsize=256)
 def before(schedule: str, timezone: str, mark: Mark) -> Mark | None:
     slot = cron.previous_slot(schedule, timezone, _own_instant(schedule, timezone, mark))
     return None if slot is None else mark_at(timezone, slot)

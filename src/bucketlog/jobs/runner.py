@@ -49,7 +49,7 @@ class Runner:
         self._attempts = attempts
         self._control = control
         self._board = Board(readiness.skills, {name: job.priority for name, job in definitions.items()})
-        self._chores = Chores(checkout, self._board, definitions)
+        self._chores = Chores(checkout, self._board, definitions, reporter)
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by seat or by purpose: one at a time of each
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()

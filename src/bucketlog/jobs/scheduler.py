@@ -13,10 +13,10 @@ from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import Stored
 from bucketlog.jobs.marks import Mark
+from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
 from bucketlog.local.copy import View
 from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import logger
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 
@@ -39,12 +39,29 @@ class _Followed(Struct, gc=False):
     due_at: float = math.inf  # by the bucket's clock
     moved_after: float = -math.inf
 
+    def times(self) -> tuple[float, float]:
+        """Its `due_at` and `moved_after`."""
+        record, mark = self.entry.record, self.entry.mark
+        if not (record.state == "active" and self.is_usable if record else self.own):
+            return math.inf, -math.inf
+        if record is None or not isinstance(mark, Mark):
+            return _AT_ONCE, -math.inf
+        return mark.slot, Standing(record, mark).moved_after()
+
+    def differs(self) -> bool:
+        if (record := self.entry.record) is None or record.state == "removed":
+            return record is not None and self.own is not None
+        return self.own is None or not self.own.is_same(record.terms)
+
 
 class Scheduler:
-    def __init__(self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition]) -> None:
+    def __init__(
+        self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
+    ) -> None:
         self._checkout = checkout
         self._clock = checkout.remote.clock
         self._board = board
+        self._reporter = reporter
         self._followed = [
             _Followed(Terms.of(job), schedules.record_key(name), schedules.mark_key(name), Entry(name, None, None, 0))
             for name, job in definitions.items()
@@ -98,16 +115,22 @@ class Scheduler:
         return schedules.together([*requests, submissions.adding(view, jobs)], "submit scheduled jobs")
 
     def _plan(self, now: float) -> None:
-        stored_marks, differing = self._board.marks, []
+        differing = []
         for each in self._followed:
-            stored = stored_marks.get(each.record_key), stored_marks.get(each.mark_key)
-            if stored != each.stored:
-                is_new_record = each.stored is None or stored[0] != each.stored[0]
-                _follow(each, stored, is_new_record)
-                if is_new_record and _differs(each):
+            record, mark = self._board.marks.get(each.record_key), self._board.marks.get(each.mark_key)
+            if (record, mark) == each.stored:
+                continue
+            if each.stored and record == each.stored[0]:
+                each.entry = each.entry.marked(mark)
+            else:
+                each.entry = Entry.of(each.entry.name, record, mark)
+                each.is_usable = self._is_usable(each.entry)
+                if each.differs():
                     differing.append(each.entry.name)
+            each.stored = record, mark
+            each.due_at, each.moved_after = each.times()
         if differing:
-            _warn_of(differing)
+            self._warn_of(differing)
         due_at = min((each.due_at for each in self._followed), default=math.inf)
         if not due_at == self._due_at == _AT_ONCE:
             self._planned_at = now
@@ -115,41 +138,20 @@ class Scheduler:
         self._due_marks = [each.mark_key for each in self._followed if each.due_at == due_at < math.inf]
         self._moved_after = max((each.moved_after for each in self._followed), default=-math.inf)
 
+    def _is_usable(self, entry: Entry) -> bool:
+        try:
+            if entry.record:
+                cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)
+        except InvalidInput as error:
+            self._reporter.warn(f"This runner leaves the schedule of {entry.name!r} to others: {error}")
+            return False
+        return True
 
-def _follow(each: _Followed, stored: tuple[records.Entry | None, records.Entry | None], is_new_record: bool) -> None:
-    each.stored, each.entry = stored, (entry := Entry.of(each.entry.name, *stored))
-    each.due_at, each.moved_after = math.inf, -math.inf
-    if entry.record is None:
-        each.due_at = _AT_ONCE if each.own else math.inf
-        return
-    if is_new_record:
-        each.is_usable = _is_usable(entry.name, entry.record.terms)
-    if entry.record.state == "active" and each.is_usable:
-        if isinstance(entry.mark, Mark):
-            each.due_at, each.moved_after = entry.mark.slot, Standing(entry.record, entry.mark).moved_after()
-        else:
-            each.due_at = _AT_ONCE
-
-
-def _is_usable(name: str, terms: Terms) -> bool:
-    try:
-        cron.require_schedule(terms.schedule, terms.timezone)
-    except InvalidInput as error:
-        logger.warning("This runner leaves the schedule of %r to others: %s", name, error)
-        return False
-    return True
-
-
-def _differs(each: _Followed) -> bool:
-    if (record := each.entry.record) is None or record.state == "removed":
-        return record is not None and each.own is not None
-    return each.own is None or not each.own.is_same(record.terms)
-
-
-def _warn_of(names: list[str]) -> None:
-    shown, more = ", ".join(map(repr, names[:_NAMES_IN_A_WARNING])), len(names) - _NAMES_IN_A_WARNING
-    logger.warning(
-        "This runner's schedule for %s differs from the store's, so it follows the store's. "
-        "`bucketlog schedule apply --dry-run` shows how, and `bucketlog schedule apply` changes the store's.",
-        f"{shown} and {more:,} more" if more > 0 else shown,
-    )
+    def _warn_of(self, names: list[str]) -> None:
+        shown, more = ", ".join(map(repr, names[:_NAMES_IN_A_WARNING])), len(names) - _NAMES_IN_A_WARNING
+        if more > 0:
+            shown += f" and {more:,} more"
+        self._reporter.warn(
+            f"This runner's schedule for {shown} differs from the store's, so it follows the store's. "
+            "`bucketlog schedule apply --dry-run` shows how, and `bucketlog schedule apply` changes the store's."
+        )

@@ -106,8 +106,10 @@ class Entry(Struct, frozen=True):
 
     @classmethod
     def of(cls, name: str, record: records.Entry | None, mark: records.Entry | None) -> "Entry":
-        stored = ledger.decode(record[0], Record) if record else None
-        return cls(name, stored, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
+        return cls(name, ledger.decode(record[0], Record) if record else None, None, 0).marked(mark)
+
+    def marked(self, mark: records.Entry | None) -> "Entry":
+        return Entry(self.name, self.record, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
     def standing(self, view: View, record: Record, now: float, latest: float) -> Standing:
         """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
