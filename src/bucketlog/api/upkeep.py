@@ -68,7 +68,9 @@ class AsyncUpkeep(AsyncBase):
         require_commit_number(to, "commit to rewind to")
         require_message(message)
         checkout = self._checkout
-        return Saved.of(await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.remote.time)))
+        return Saved.of(
+            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.remote.clock.latest))
+        )
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
         """Do the merging, snapshot and collection that are due, and name those that were done.
