@@ -199,13 +199,14 @@ async def test_a_stray_file_among_the_doubts_holds_up_no_write():
 async def test_a_large_commit_whose_upload_was_collected_is_uploaded_again():
     with World(tuning=Tuning(attachment_bytes=10)) as world:
         a, b = await two_checkouts(world)
-        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        upload = world.bucket.inject("hold_reply", "PUT", "lineages/", client="a", count=1)
         writing = a.spawn(a.db.put("k", "x" * 100))
-        await swap.reached()
+        await upload.reached()
         a.pause()
+        assert [key for key in world.bucket.objects if "/attachments/000000000000000-" in key]
         await forget_history(b)
         assert not [key for key in world.bucket.objects if "/attachments/000000000000000-" in key]
-        swap.release()
+        upload.release()
         a.resume()
         assert (await writing).commit == (await b.db.get("k")).version
 
