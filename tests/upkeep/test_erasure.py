@@ -3,6 +3,8 @@
 import asyncio
 import os
 import re
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -100,3 +102,22 @@ def test_short_lived_processes_erase_it_from_their_files_and_the_machines_cache(
     with bucketlog.open(tmp_path / "b", follow=False) as db:
         assert db.sync().commit == 2 and db.get("other").value == 1
     assert files_with_secret(tmp_path) == files_with_secret(cache) == []
+
+
+def test_what_a_short_command_leaves_of_a_large_copy_is_erased_by_a_later_sync(url, tmp_path, monkeypatch):
+    monkeypatch.setattr("bucketlog.local.tidy._QUICK_FOLD_BYTES", 0)
+    bucketlog.init(url, tmp_path / "a")
+    with bucketlog.open(tmp_path / "a", follow=False) as db:
+        db.commit(put={"token": SECRET, "other": 1})
+        db.snapshot()
+        bucketlog.join(url, tmp_path / "b")
+        db.delete("token")
+        with bucketlog.open(tmp_path / "b", follow=False) as other:
+            other.sync()
+        db.snapshot()
+        db.gc(keep_history=0)
+    with bucketlog.open(tmp_path / "b", follow=False) as db:
+        db.sync()
+    assert files_with_secret(tmp_path / "b")
+    subprocess.run([sys.executable, "-m", "bucketlog", "sync"], cwd=tmp_path / "b", check=True)  # it gets only a 304
+    assert files_with_secret(tmp_path) == []

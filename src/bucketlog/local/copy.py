@@ -1,7 +1,7 @@
 """The local copy, as the layers above see it. Any number of threads and processes may use one at once."""
 
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
@@ -43,7 +43,6 @@ class LocalCopy:
         self.folder = folder.absolute()
         self.env = env
         self.files = Files(self.folder, env, store_id)
-        self.history_round: Callable[[], int] = lambda: 0  # where the store's history begins, as far as is known
         self.debts = Debts(self.folder)
         self._tidier = Tidier(self.files, self._state)
         self._database = self.files.database
@@ -202,17 +201,17 @@ class LocalCopy:
     def needs_tidying(self) -> bool:
         """Judged by the state as this process last saw it."""
         state = self._database.last_state or self._state()
-        return state is not None and self._tidier.is_due(state, self.history_round())
+        return state is not None and self._tidier.is_due(state)
 
     def tidy(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if self._state() and not self.files.closed.is_set():
-            self._tidier.tidy(quick, self._has_large_index(), self.history_round())
+            self._tidier.tidy(quick, self._has_large_index())
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""
         with suppress(Stopped):
-            self._tidier.purge(self.history_round(), quick=False)
+            self._tidier.purge(quick=False)
 
     def _has_large_index(self) -> bool:
         newest = self._newest

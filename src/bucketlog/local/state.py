@@ -16,6 +16,7 @@ class Confirmation(Struct, frozen=True):
     etag: str
     sent_at: float
     sent_wall: float = 0.0  # the same moment by the wall clock, which goes on where the other stops in sleep
+    history_round: int = 0  # where that head's history begins, if the reply said
 
 
 class Status(Struct, frozen=True):
@@ -44,6 +45,7 @@ class State(Struct, frozen=True, array_like=True, gc=False):
     confirmed_wall: float = 0.0
     folded_round: int = 0  # the parts hold nothing that was deleted or replaced up to this round,
     purged_round: int = 0  # and up to this one, nor does any other file
+    history_round: int = 0  # how far they should reach: where the store's history begins
 
     @property
     def shelves(self) -> tuple[str, str]:
@@ -61,6 +63,7 @@ class State(Struct, frozen=True, array_like=True, gc=False):
         takes_etag = confirmation.position == self.position and (is_newest or not self.etag)
         return replace(
             self,
+            history_round=max(self.history_round, confirmation.history_round),
             etag=confirmation.etag if takes_etag else self.etag,
             boot_id=boot_id,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,

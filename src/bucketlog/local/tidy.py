@@ -60,18 +60,18 @@ class Tidier:
             (state.position.round - state.base.round) / tuning.tail_rounds,
         ) / self._jitter(state.runs)
 
-    def is_due(self, state: State, history_round: int) -> bool:
+    def is_due(self, state: State) -> bool:
         now = self._files.env.now()
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
-        can_purge = state.purged_round < history_round <= state.position.round and now >= self._purge_at
+        can_purge = state.purged_round < state.history_round and now >= self._purge_at
         return can_flush or can_sweep or can_purge or self._files.database.needs_checkpoint()
 
     def sweep(self) -> None:
         self._unpin_old_files()
         self._sweep_at = None if self._files.sweep() else self._files.env.now() + _SWEEP_AGAIN_S
 
-    def tidy(self, quick: bool, is_indexed: bool, history_round: int) -> None:
+    def tidy(self, quick: bool, is_indexed: bool) -> None:
         files = self._files
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)
@@ -86,7 +86,7 @@ class Tidier:
                         if is_overdue or (lock and not quick):
                             files.consistently(self._compact)
                 if lock:
-                    self.purge(history_round, quick)
+                    self.purge(quick)
                 self.sweep()
                 if files.database.needs_checkpoint():
                     files.database.checkpoint()
@@ -94,10 +94,11 @@ class Tidier:
             if lock:
                 lock.close()
 
-    def purge(self, history_round: int, quick: bool) -> None:
-        """Leave no byte of what was deleted or replaced up to that round. If it cannot yet, a later `tidy` does."""
+    def purge(self, quick: bool) -> None:
+        """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later `tidy` does."""
         files, database = self._files, self._files.database
-        if not (state := files.state()).purged_round < history_round <= state.position.round:
+        state = files.state()
+        if state.purged_round >= (history_round := state.history_round):
             return
         self._purge_at = files.env.now() + _SWEEP_AGAIN_S
         if state.folded_round < history_round:

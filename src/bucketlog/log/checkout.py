@@ -43,7 +43,6 @@ class Checkout:
         self.timeout_s = remote.patience_s
         self.local = LocalCopy(folder, env, store_id)
         self.replica = Replica(self.remote, self.local, store_id)
-        self.local.history_round = self._history_round
         self.follower = Follower(self.replica, self.local, env)
         self.writer = Writer(self.remote, self.local, self.replica)
         self.access = WriteAccess(folder, remote)
@@ -75,9 +74,6 @@ class Checkout:
         if (status := self.local.status()) is None:
             raise NotRestored(NOT_RESTORED)
         return status.position
-
-    def _history_round(self) -> int:
-        return front.history_round if (front := self.replica.front) else 0
 
     async def sync(self) -> Position:
         """Reach a position that was current after this call began."""

@@ -35,8 +35,8 @@ class _Request(NamedTuple):
     sent_at: float
     sent_wall: float
 
-    def confirming(self, position: Position, etag: str) -> Confirmation:
-        return Confirmation(position, etag, self.sent_at, self.sent_wall)
+    def confirming(self, position: Position, etag: str, history_round: int = 0) -> Confirmation:
+        return Confirmation(position, etag, self.sent_at, self.sent_wall, history_round)
 
 
 class Replica:
@@ -115,7 +115,8 @@ class Replica:
         self._see(head.front(), head, reply.etag, [frame])
         if not frame.is_reset and not self.is_damaged:
             try:
-                self._local.append([frame], attachments, request.confirming(head.position, reply.etag))
+                confirmation = request.confirming(head.position, reply.etag, head.index.history_round)
+                self._local.append([frame], attachments, confirmation)
                 self._confirm(request)
                 return reply
             except (Corrupt, DiskError, Diverged) as error:
@@ -200,7 +201,7 @@ class Replica:
         if found.step is Step.REREAD:
             is_crowded = found.front.is_crowded(self._remote.time(), self._env.tuning)
             return (can_wait and is_crowded) or await self._read_head(whole=True)
-        await self._take(found, held, request.confirming(found.front.position, reply.etag))
+        await self._take(found, held, request.confirming(found.front.position, reply.etag, found.front.history_round))
         self._see(found.front, found.head, reply.etag, found.frames)
         self._confirm(request)
         return True
