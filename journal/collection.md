@@ -26,6 +26,20 @@ minutes for slow readers. `gc(keep_history=0)` waives both.
 Attachments are the exception to "list what is referred to", since that would mean reading the whole log. Each segment
 records its oldest attachment's round, and only older ones go. An orphan thus waits until history passes it.
 
+## A collection that people ask for
+
+Dropping history is safe for the log, but cannot be undone for its users. So `gc` under a user's lease is fenced, though the
+maintenance lease still fences nothing.
+
+It once dropped the history, failed to list the bucket, and exited with 7, "nothing written". The floor must come before the listing
+that decides what to delete, so the steps cannot be swapped. It now does a dry run first whenever history would go, which costs one more
+set of listings. A failure after the floor raises `Unfinished`, which says what was done. Reporting success instead would hide that
+an erased secret is still in the bucket.
+
+`--keep-history 3 --remember` meant three seconds. A bare number is now refused, and a terminal is asked. Scripts are not, since the
+manual's repair recipe runs without one. A change of the setting takes a commit, so that `log` shows who made it. We tried that for a
+single short collection too, and took it out: a checkout that held only that empty commit was refused after a recovery.
+
 ## Who does it
 
 | Option | Result |

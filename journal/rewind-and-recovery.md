@@ -68,3 +68,9 @@ A refused checkout cannot recover over the recovery.
 of the history, as they may hold saved writes. If `head` is lost, so is the list of older lineages, and checkouts that slept through
 an earlier rewind must be set aside. A recovery that uploads and then finds the head alive leaves objects named far above any
 floor, which collection never deletes.
+
+**A damaged `head` is mostly intact.** We first treated it as a lost one. With one bit flipped in its last checksum, a recovery from
+a checkout at commit 1 kept one of six commits, and overwrote the only copy of the rest. Each frame has its own hash, so salvage
+now tries every offset of a damaged `head` or segment, and applies what chains on from the checkout. Following the size fields
+would be quicker, but one bad size would hide all that follows. Rounds beyond a damaged one are reported and not applied, since
+their preconditions were judged on records that we lack. The replaced bytes are uploaded first, and stay as long as the other old objects.

@@ -32,6 +32,14 @@ def test_an_interrupted_reset_names_its_id(cli, teammate, store, url, write):
     assert cli.json("outcome", id)["commit"] == 2
 
 
+def test_an_interrupted_recovery_names_its_id(cli, store, url):
+    cli("put", "a", "1")
+    store.delete(f"{url}/head")
+    [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "recover", "--yes")
+    store.release()
+    assert cli.json("outcome", id)["commit"] == cli.json("status")["commit"] > 10**9
+
+
 def test_a_hangup_names_the_write_too(cli, store, url):
     [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "put", "a", "1", number=signal.SIGHUP)
     store.release()
