@@ -7,8 +7,11 @@ from job_world import start_runner, until
 from msgspec.structs import replace
 
 from bucketlog import Unavailable
+from bucketlog.jobs import keys, ledger
+from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.environment import EPOCH_S
 from bucketlog_lab.simulation.world import World
 
 MONTH_S = 30 * 86_400
@@ -153,3 +156,38 @@ async def test_a_delay_is_refused_while_the_buckets_dates_keep_changing(world):
         await engineer.run(engineer.db.jobs.submit("job", delay=300))
     drifting.cancel()
     assert await engineer.db.jobs.list() == []
+
+
+@virtual
+async def test_old_history_does_not_bear_out_a_date_that_is_behind(world):
+    engineer = await world.start("engineer", follow=False)
+    await asyncio.sleep(650)
+    await engineer.db.put("k", 1)
+    spell = asyncio.create_task(wrong_dates(world, -600, 12))
+    engineer = await world.start("engineer", follow=False)
+    job = await engineer.run(engineer.db.jobs.submit("job", delay=300))
+    await spell
+    assert job.due_at >= EPOCH_S + 950
+
+
+@pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
+@virtual
+async def test_a_change_under_wrong_dates_starts_from_now(world, starts, error_s):
+    await world.start("engineer", follow=False)
+    spell = asyncio.create_task(wrong_dates(world, error_s, 12))
+    engineer = await world.start("engineer", follow=False)
+    [added] = await engineer.run(engineer.db.schedules.apply(starts.definition(schedule="* * * * *")))
+    await spell
+    assert added.after.next_at == EPOCH_S + 60
+
+
+@virtual
+async def test_pruning_sees_through_times_that_0_1_0_took_from_a_wrong_date(world, starts):
+    engineer = await world.start("engineer")
+    changes = {keys.PRUNED: ledger.encode(int(EPOCH_S + MONTH_S))}
+    changes |= ledger.store("just ended", ledger.Stored("job", EPOCH_S).ended("done", EPOCH_S - MONTH_S))
+    changes |= ledger.store("old", ledger.Stored("job", EPOCH_S - MONTH_S).ended("done", EPOCH_S - MONTH_S))
+    await engineer.db._checkout.commit(Request(ledger.writes_of(changes)))
+    runner = await start_runner(world, "a", starts.definition())
+    await asyncio.sleep(10)
+    assert [job.id for job in await runner.db.jobs.list()] == ["just ended"]

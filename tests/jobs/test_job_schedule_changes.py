@@ -176,9 +176,10 @@ async def test_an_upgrade_goes_on_from_the_mark_of_0_1_0(world, starts, settings
     assert 80_000 < schedule.next_at - EPOCH_S < 90_000
 
 
+@pytest.mark.parametrize("second", [0, 30], ids=["this schedule", "another"])
 @virtual
-async def test_an_upgrade_revives_a_schedule_that_a_wrong_date_silenced(world, starts):
-    await leave_as_0_1_0(world, 30 * 86_400)
+async def test_an_upgrade_revives_a_schedule_that_a_wrong_date_silenced(world, starts, second):
+    await leave_as_0_1_0(world, 30 * 86_400 + 40, 30 * 86_400 + second)
     await start_runner(world, "a", starts.definition(schedule="* * * * *"))
     await asyncio.sleep(70)
     assert times(starts) == ["08:01"]

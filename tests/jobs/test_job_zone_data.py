@@ -5,8 +5,10 @@ from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import pytest
+from msgspec import Raw
 
 from bucketlog.jobs import cron, marks
+from bucketlog.jobs.schedules import Record, Standing, Terms
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
 RELEASES = [
@@ -43,8 +45,10 @@ def local_slots(schedule, after, count):
     return [local_time(marks.Mark(slot, 0)) for slot in slots[1:]]
 
 
-def test_resuming_with_other_zone_data_does_not_repeat_the_slot():
+def test_other_zone_data_neither_repeats_a_slot_on_resuming_nor_takes_it_for_a_wrong_clock():
     nine = int(datetime.fromisoformat("2027-01-15T09:00Z").timestamp())
     _, mark = marks.advance("0 2 * * *", "Etc/GMT+7", "latest", marks.mark_at("Etc/GMT+7", nine), nine)
     last = marks.before("0 2 * * *", "America/Los_Angeles", mark)
     assert marks.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
+    terms = Terms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
+    assert Standing(Record(terms), mark).moved_after() <= nine

@@ -92,6 +92,8 @@ class Standing(Struct, frozen=True):
 
 def started(terms: Terms, now: float, last: Mark | None = None) -> Standing:
     """It owes nothing for the time before `now`."""
+    if last and last.slot > now + _LARGEST_ZONE_ERROR_S:
+        last = None  # a wrong clock submitted it
     mark = marks.first_after(terms.schedule, terms.timezone, now, last)
     return Standing(Record(terms, since=int(now), first=mark.slot, last=last), mark)
 
@@ -119,8 +121,9 @@ class Entry(Struct, frozen=True):
         if self.mark is None:
             return started(record.terms, now)
         if isinstance(self.mark, OldMark):
-            return self._after_old_mark(view, record, self.mark, now, latest)
-        standing = Standing(record, self.mark)
+            standing = self._after_old_mark(view, record, self.mark, now)
+        else:
+            standing = Standing(record, self.mark)
         return started(record.terms, now) if record.state == "active" and standing.moved_after() > latest else standing
 
     def saving(self, standing: Standing) -> Request:
@@ -129,10 +132,8 @@ class Entry(Struct, frozen=True):
             changes[record_key(self.name)] = ledger.encode(standing.record)
         return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
 
-    def _after_old_mark(self, view: View, record: Record, mark: OldMark, now: float, latest: float) -> Standing:
+    def _after_old_mark(self, view: View, record: Record, mark: OldMark, now: float) -> Standing:
         terms = record.terms
-        if mark.through > latest + MARGIN_S:
-            return started(terms, now)
         slot = _newest_slot(view, self.name, mark.through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
             # It came from another file, which is as a change; or from other zone data, and stood for a slot near it.
