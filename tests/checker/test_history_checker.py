@@ -8,17 +8,21 @@ from bucketlog_lab.checker import check, load
 from bucketlog_lab.checker.events import (
     BucketLost,
     Calm,
+    Due,
     Failed,
     Frozen,
     Held,
     JobEnded,
     Leapt,
     Logged,
+    Raised,
     Read,
     Reply,
+    Scheduled,
     Seen,
     Sent,
     Started,
+    Troubled,
     Watched,
     encode,
 )
@@ -56,7 +60,69 @@ A1_THEN_A2 = [*saved("one", 1, 1, put={"a": 1}), *saved("two", 2, 2, put={"a": 2
 RESULT = {"lease": "L", "job": "j"}
 TWO_GRANTS = [started(1, 1), started(2, 40)]
 
+
+def attempt(generation, at, runner="a", job="j"):
+    return [
+        logged(generation, at=at, author=runner, granted=[f"job/{job}"]),
+        Started(began=at, at=at, process=runner, lease=f"job/{job}", generation=generation, job=job, name="n"),
+    ]
+
+
+def job_write(commit, at):
+    return saved("x", commit, at, lease="job/j", generation=1)
+
+
+def slots(*times):
+    starts = [event for n, at in enumerate(times, 1) for event in attempt(n, at, job=f"slot {n}")]
+    return [*starts, Scheduled(name="n", period_s=60, began=0, served_from=0, at=180)]
+
+
+EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
+SUBMITTED_AND_REWOUND = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), logged(2, rewound_to=0)]
+
 BAD = {
+    "a write that was given up on overtakes a later one": (
+        "caller's order",
+        [*unknown("x", 1, process="p"), *saved("y", 1, 3, process="p"), logged(2, "x")],
+    ),
+    "a sound runner's job starts again": ("needless start", [*EXPIRED, *attempt(3, 40, "b")]),
+    "another runner's trouble is taken for a cause": (
+        "needless start",
+        [*EXPIRED, Troubled(began=2, at=30, process="b"), *attempt(3, 40, "b")],
+    ),
+    "a later trouble is taken for a cause": (
+        "needless start",
+        [*EXPIRED, *attempt(3, 40, "b"), Troubled(began=50, at=60, process="a")],
+    ),
+    "a sound runner's job is lost": ("job spent", [*attempt(1, 1), logged(2, jobs={"j": "lost"})]),
+    "a job fails without running": ("job spent", [logged(1, granted=["job/j"]), logged(2, jobs={"j": "failed"})]),
+    "a job fails because of an outage": (
+        "job spent",
+        [*attempt(1, 1), Raised(at=2, generation=1, error="LeaseLost"), logged(2, jobs={"j": "failed"})],
+    ),
+    "a cancelled job writes": (
+        "write after cancel",
+        [*attempt(1, 1), logged(2, jobs={"j": "cancelled"}), *job_write(3, 2)],
+    ),
+    "a job writes between two grants": (
+        "write after its grant closed",
+        [*EXPIRED, *job_write(3, 2), logged(4, author="a", granted=["job/j"])],
+    ),
+    "a job is resumed after another runner has had it": (
+        "write after its grant closed",
+        [*EXPIRED, *(logged(n, author=by, granted=["job/j"]) for n, by in ((3, "b"), (4, "a"))), *job_write(5, 2)],
+    ),
+    "an old attempt writes under its runner's next one": (
+        "write after its grant closed",
+        [*EXPIRED, Troubled(began=1, at=2, process="a"), *attempt(3, 40), *job_write(4, 41)],
+    ),
+    "a job starts after its records were rewound": (
+        "job outlived its rewind",
+        [*SUBMITTED_AND_REWOUND, *attempt(3, 9)],
+    ),
+    "two schedules fire": ("slot run twice", slots(10, 40, 70, 100, 130, 160)),
+    "a delayed job starts at once": ("started too soon", [*attempt(1, 2), Due(job="j", at=300)]),
+    "a schedule stops": ("schedule silenced", slots(10)),
     "a saved write is missing from a later read": ("wrong read", [*A1_THEN_A2, get("a", (1, 1), 2, 5)]),
     "a failed restore shows as empty": ("wrong read", [*A1_THEN_A2, get("a", None, 2, 5)]),
     "a read has the wrong version": ("wrong read", [*A1_THEN_A2, get("a", (2, 1), 2, 5)]),
@@ -141,7 +207,10 @@ BAD = {
     "a job is done without a result": ("wrong job state", [JobEnded(at=9, job="j", state="done")]),
     "a job runs too often": (
         "too many attempts",
-        [started(1, 1, "j"), started(2, 40, "j"), JobEnded(at=99, job="j", state="lost", attempts_allowed=1)],
+        [
+            *(started(1, 1, "j"), Troubled(began=2, at=3), started(2, 40, "j")),
+            JobEnded(at=99, job="j", state="lost", attempts_allowed=1),
+        ],
     ),
     "a job never ends": ("did not finish", [JobEnded(at=9, job="j", state="running")]),
     "a write hangs in calm": ("did not finish", [Calm(at=1), Sent(at=2, id="x")]),
@@ -152,6 +221,22 @@ BAD = {
 }
 
 GOOD = {
+    "a write that was given up on overtakes another process's": [
+        *unknown("x", 1, process="p"),
+        *saved("y", 1, 3, process="q"),
+        logged(2, "x"),
+    ],
+    "a dead runner's job starts again": [*EXPIRED, Troubled(began=2, at=2, process="a"), *attempt(3, 40, "b")],
+    "a failed job is retried": [
+        *attempt(1, 1),
+        Raised(at=2, generation=1, error="ValueError"),
+        logged(2, jobs={"j": "failed"}),
+        *attempt(3, 40),
+    ],
+    "a job goes on under a new grant": [*EXPIRED, logged(3, author="a", granted=["job/j"]), *job_write(4, 2)],
+    "a second rewind brings back a job's records": [*SUBMITTED_AND_REWOUND, logged(3, rewound_to=1), *attempt(4, 9)],
+    "a delayed job waits": [*attempt(1, 301), Due(job="j", at=300)],
+    "each slot runs once": slots(10, 70, 130),
     "an offline read is behind": [*A1_THEN_A2, get("a", (1, 1), 1, 50)],
     "a bounded read is a little behind": [*A1_THEN_A2, get("a", (1, 1), 1, 6, staleness_s=5)],
     "an unknown write lands late": [*unknown("x", 1, put={"a": 1}), logged(1, "x"), get("a", (1, 1), 1, 50)],
@@ -177,12 +262,12 @@ GOOD = {
 @pytest.mark.parametrize("name", BAD)
 def test_a_bad_history_breaks_its_rule(name):
     rule, events = BAD[name]
-    assert {violation.rule for violation in check(events).violations} == {rule}
+    assert {violation.rule for violation in check(events, knows_troubles=True).violations} == {rule}
 
 
 @pytest.mark.parametrize("name", GOOD)
 def test_a_surprising_but_legal_history_passes(name):
-    assert check(GOOD[name]).violations == []
+    assert check(GOOD[name], knows_troubles=True).violations == []
 
 
 def test_clock_error_excuses_only_what_it_can_explain():

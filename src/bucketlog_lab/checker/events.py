@@ -16,6 +16,7 @@ class _Event(msgspec.Struct, kw_only=True, omit_defaults=True, tag=str.lower, gc
     at: float
     # Its processes share a clock. A checkout that is given an older or empty disk takes a new name.
     checkout: str = ""
+    process: str = ""
 
 
 class Seen(msgspec.Struct, omit_defaults=True, gc=False):
@@ -34,6 +35,7 @@ class Sent(_Event):
     delete: list[str] = []
     add: dict[str, int] = {}
     expect: dict[str, int] = {}
+    submit: list[dict[str, Any]] = []  # jobs, each with an id
     seen: list[Seen] = []  # what a transaction read
     lease: str = ""
     generation: int = 0  # the grant that fences it; for a job, the one that its attempt started under
@@ -91,6 +93,7 @@ class Logged(_Event):
     delete: list[str] = []
     granted: list[str] = []  # leases, if known
     closed: list[str] = []
+    jobs: dict[str, str] = {}  # the state that it stored for each job that it changed, if known
     rewound_to: int | None = None
     recovered_from: int | None = None  # the commits between that one and this are lost
 
@@ -102,6 +105,14 @@ class Started(_Event):
     lease: str
     generation: int
     job: str = ""
+    name: str = ""  # of the job's definition
+
+
+class Raised(_Event):
+    """The code of the job that started under that grant raised an exception."""
+
+    generation: int
+    error: str
 
 
 class Held(_Event):
@@ -119,8 +130,32 @@ class JobEnded(_Event):
     attempts_allowed: int = 0
 
 
+class Due(_Event):
+    """The job must not start before `at`."""
+
+    job: str
+
+
+class Scheduled(_Event):
+    """From `began` to `at` a job had one slot a period. From `served_from` on, a runner was there for each."""
+
+    name: str
+    period_s: float
+    began: float
+    served_from: float
+
+
+class Troubled(_Event):
+    """From `began` to `at` the process was dead, told to stop, or less able to use the bucket than the others.
+
+    With no process, it may have been any. An outage of the whole bucket is nobody's trouble.
+    """
+
+    began: float
+
+
 class Frozen(_Event):
-    """The checkout's clock stood still until `at`, which excuses its beliefs about time, and nothing else."""
+    """Both of the checkout's clocks stood still until `at`, which excuses its beliefs about time, and nothing else."""
 
     began: float
 
@@ -139,8 +174,8 @@ class Calm(_Event):
     """Faults have stopped, and their effects have had time to pass: whatever begins now must finish."""
 
 
-_Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Held | JobEnded
-Event = _Answer | Frozen | Leapt | BucketLost | Calm
+_Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Raised | Held | JobEnded
+Event = _Answer | Due | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
 
 _decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

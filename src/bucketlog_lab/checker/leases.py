@@ -1,9 +1,9 @@
-"""One start under each grant, one holder at a time, no write after its grant closed, and one result for each job."""
+"""One start under each grant, one holder at a time, and no write after its grant closed."""
 
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 
-from bucketlog_lab.checker.events import Held, JobEnded, Leapt, Sent, Started
+from bucketlog_lab.checker.events import Held, Leapt, Sent, Started
 from bucketlog_lab.checker.history import History
 
 
@@ -23,7 +23,6 @@ def check_leases(history: History) -> None:
             turns[lease].add(commit)
     _check_fences(history, starts, {lease: sorted(commits) for lease, commits in turns.items()})
     _check_holders(history, starts, grants)
-    _check_jobs(history)
 
 
 def _next(commits: list[int], after: int) -> int | None:
@@ -68,24 +67,3 @@ def _check_holders(history: History, starts: dict[tuple[str, int], Started], gra
             continue
         if not any(frozen.began <= held.at and frozen.at >= started.began for frozen in history.freezes[held.checkout]):
             history.fail("two holders", f"{held}, after the lease was granted again in commit {successor}")
-
-
-def _check_jobs(history: History) -> None:
-    results: dict[str, list[int]] = defaultdict(list)
-    for commit, sent in history.write_at.items():
-        if sent.job and not history.is_lost(commit):
-            results[sent.job].append(commit)
-    starts = Counter(each.job for each in history.all(Started) if not history.is_lost(each.generation))
-    for job, commits in results.items():
-        if len(commits) > 1:
-            history.fail("two results", f"job {job} saved results in commits {commits}")
-    for started in history.all(Started):
-        if any(commit < started.generation for commit in results.get(started.job, ())):
-            history.fail("finished job started", f"{started}, after its result in commit {results[started.job]}")
-    for ended in history.all(JobEnded):
-        if ended.state in ("pending", "running"):
-            history.fail("did not finish", f"job {ended.job} is still {ended.state}")
-        elif (ended.state == "done") != (ended.job in results):
-            history.fail("wrong job state", f"{ended}, with results in commits {results.get(ended.job, [])}")
-        if 0 < ended.attempts_allowed < starts[ended.job]:
-            history.fail("too many attempts", f"{ended}, but it started {starts[ended.job]} times")

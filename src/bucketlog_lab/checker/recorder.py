@@ -3,13 +3,13 @@
 import asyncio
 import itertools
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from types import MappingProxyType
 from typing import Any
 
-from bucketlog_lab.checker.events import Event, Failed, Held, Logged, Read, Reply, Seen, Sent, Started, Watched
+from bucketlog_lab.checker.events import Event, Failed, Held, Logged, Raised, Read, Reply, Seen, Sent, Started, Watched
 
 Sink = Callable[[Event], object]
 
@@ -80,7 +80,7 @@ class Recorder:
         return f"{self.name}#{next(self._numbers)}"
 
     def record(self, kind: Callable[..., Event], **fields: Any) -> None:
-        self._sink(kind(**{"at": self.now(), "checkout": self._checkout, **fields}))
+        self._sink(kind(**{"at": self.now(), "checkout": self._checkout, "process": self.name, **fields}))
 
     @contextmanager
     def operation(self, name: str) -> Iterator[float]:
@@ -203,6 +203,12 @@ class Recorder:
             with self._started(f"lock/{name}", lease.generation, began):
                 yield lease
 
+    async def in_unrelated_task(self, writing: Coroutine[Any, Any, object]) -> None:
+        """The task inherits nothing, like a pool's thread. Its writes must still be fenced as this task's are."""
+        context = Context()
+        context.run(_fence.set, _fence.get())
+        await asyncio.create_task(writing, context=context)
+
     def note_held(self, lease: Any) -> None:
         at = self.now()
         if not lease.is_lost:
@@ -212,8 +218,12 @@ class Recorder:
         """A job for `db.work` that runs `function`, then gives a result that tells which attempt saved it."""
 
         async def recorded(job: Any) -> dict[str, Any]:
-            with self._started(f"job/{job.id}", job.generation, self.now(), job.id):
-                await function(job)
+            with self._started(f"job/{job.id}", job.generation, self.now(), job=job.id, name=job.name):
+                try:
+                    await function(job)
+                except Exception as error:
+                    self.record(Raised, generation=job.generation, error=type(error).__name__)
+                    raise
                 put = {f"result/{job.id}": (id := self.new_id())}
                 self.record(Sent, id=id, put=put, job=job.id, **_fence.get())
             return {"put": put}
@@ -221,8 +231,8 @@ class Recorder:
         return recorded
 
     @contextmanager
-    def _started(self, lease: str, generation: int, began: float, job: str = "") -> Iterator[None]:
-        self.record(Started, began=began, lease=lease, generation=generation, job=job)
+    def _started(self, lease: str, generation: int, began: float, **about_job: str) -> Iterator[None]:
+        self.record(Started, began=began, lease=lease, generation=generation, **about_job)
         token = _fence.set({"lease": lease, "generation": generation})
         try:
             yield
@@ -232,11 +242,14 @@ class Recorder:
     def _read(self, began: float, place: Any, seen: list[Seen], staleness_s: float | None) -> None:
         self.record(Read, began=began, commit=place.commit, lineage=place.lineage, seen=seen, staleness_s=staleness_s)
 
+    def _note_interruption(self, id: str, error: asyncio.CancelledError) -> None:
+        self.record(Reply, id=id, status="unknown", error="Cancelled")
+
     async def _replied(self, id: str, writing: Awaitable[Any]) -> Any:
         try:
             saved = await writing
-        except asyncio.CancelledError:
-            self.record(Reply, id=id, status="unknown", error="Cancelled")
+        except asyncio.CancelledError as error:
+            self._note_interruption(id, error)
             raise
         except Exception as error:
             if is_store_error(error):

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from bucketlog_lab.checker.events import Calm, Event, Failed, Read, Started, Watched
 from bucketlog_lab.checker.history import History, Violation
+from bucketlog_lab.checker.jobs import check_jobs
 from bucketlog_lab.checker.leases import check_leases
 from bucketlog_lab.checker.model import Model
 from bucketlog_lab.checker.reads import check_reads
@@ -42,13 +43,17 @@ class Report:
         return "\n".join(lines)
 
 
-def check(events: Iterable[Event], *, clock_error_s: float = 0.0) -> Report:
-    """`clock_error_s` bounds how far apart any two hosts' times may be."""
+def check(events: Iterable[Event], *, clock_error_s: float = 0.0, knows_troubles: bool = False) -> Report:
+    """`clock_error_s` bounds how far apart any two hosts' times may be.
+
+    With `knows_troubles`, whatever befell a runner has a `Troubled` event, so a second start without one is needless.
+    """
     history = History(events, clock_error_s)
     model = Model(history)
     check_writes(history, model)
     check_reads(history, model)
     check_leases(history)
+    check_jobs(history, knows_troubles)
     return Report(history.violations, _count_endings(history))
 
 

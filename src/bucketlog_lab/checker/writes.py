@@ -1,5 +1,7 @@
 """Each write took effect once if saved, never if refused, and only where its preconditions held."""
 
+from collections import defaultdict
+
 from bucketlog_lab.checker.events import BucketLost, Logged, Record, Reply, Sent
 from bucketlog_lab.checker.history import History
 from bucketlog_lab.checker.model import Model
@@ -18,6 +20,7 @@ def check_writes(history: History, model: Model) -> None:
                 history.fail("groundless conflict", f"{reply}, but the preconditions of {sent} held throughout")
         for commit in commits:
             _check_commit(history, model, sent, commit)
+    _check_callers_order(history)
     _check_recoveries(history)
 
 
@@ -54,6 +57,20 @@ def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) ->
 
     was_unmet = any(held != version for key, version in sent.expect.items() for _, held in states(key))
     return was_unmet or any(type(value) not in (int, float) for key in sent.add for value, _ in states(key))
+
+
+def _check_callers_order(history: History) -> None:
+    """A write that its caller gave up on may land late, but not after one that the same process sent afterwards."""
+    landed: dict[str, list[tuple[int, Sent]]] = defaultdict(list)
+    for commit, sent in history.write_at.items():
+        if sent.process and not history.is_lost(commit):
+            landed[sent.process].append((commit, sent))
+    for writes in landed.values():
+        for commit, sent in writes:
+            if (replies := history.replies.get(sent.id)) and replies[0].status == "unknown":
+                for earlier, later in writes:
+                    if earlier < commit and later.at >= replies[0].at and later.at > sent.at:
+                        history.fail("caller's order", f"{sent} is commit {commit}, but the later {later} is {earlier}")
 
 
 def _check_recoveries(history: History) -> None:

@@ -57,6 +57,7 @@ class VirtualBucket:
         self.on_request: Callable[[str, str, str], None] | None = (
             None  # client, method and key, in the sender's process
         )
+        self.on_fault: Callable[[str, Fault], None] | None = None  # the client whose request it strikes
         self.on_write: Callable[[str, bytes], None] | None = None
         self.on_delete: Callable[[str], None] | None = None
         self.may_write: Callable[[str, str], bool] | None = None  # client and key, as a PUT arrives
@@ -114,6 +115,8 @@ class VirtualBucket:
                     fault.skip -= 1
                 elif fault.probability >= 1 or self.random.random() < fault.probability:
                     fault.strike()
+                    if self.on_fault is not None:
+                        self.on_fault(client, fault)
                     return fault
         return None
 
@@ -237,7 +240,7 @@ class BucketClient:
         def deliver(reply: T | Unknown) -> None:
             if not future.done():
                 if not isinstance(reply, Unknown) or reply.status:
-                    self._clock_offset_s = EPOCH_S + bucket.clock_error_s
+                    self._clock_offset_s = EPOCH_S + bucket.clock_error_s + (extra_s if kind == "wrong_date" else 0.0)
                 future.set_result(reply)
 
         def arrive() -> None:

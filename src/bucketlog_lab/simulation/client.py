@@ -1,5 +1,6 @@
 """A simulated process as its activities see it."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -7,11 +8,15 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
+from bucketlog import write_ids
 from bucketlog_lab.checker import Violation
-from bucketlog_lab.checker.events import Event
+from bucketlog_lab.checker.events import Event, Reply, Troubled
 from bucketlog_lab.checker.recorder import Recorder
 from bucketlog_lab.simulation.loop import running_loop, true_time
-from bucketlog_lab.simulation.world import Node, World
+from bucketlog_lab.simulation.world import Machine, Node, World
+
+SECRET = "a token that a job let slip"
+_AFTERMATH_S = 4.0  # a lease that a trouble has all but used up may still end this much later
 
 
 @dataclass
@@ -28,6 +33,7 @@ class Stage:
     is_stormy: bool = True
     is_bucket_lost: bool = False  # until it has been recovered
     was_bucket_lost: bool = False
+    is_history_shortened: bool = False  # somebody has asked collection to keep less than the default
     damaged: set[str] = field(default_factory=set)  # machines whose files have been tampered with
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs
@@ -40,6 +46,15 @@ class Stage:
 
     def note(self, text: str) -> None:
         self.notes.append((true_time(), text))
+
+    def note_trouble(self, process: str = "", seconds: float = 0.0) -> None:
+        """From now on, something may cost that process its leases. With no process, it may be any."""
+        now = true_time()
+        self.events.append(Troubled(began=now, at=now + seconds + _AFTERMATH_S, process=process))
+
+    def note_trouble_on(self, machine: Machine, seconds: float = 0.0) -> None:
+        for node in machine.nodes:
+            self.note_trouble(node.name, seconds)
 
     def fail(self, rule: str, detail: str) -> None:
         if self.recorded is None:
@@ -71,13 +86,19 @@ class Client(Caller):
         self.rng = Random(f"client {node.name} of {stage.world.seed}")
 
     @contextmanager
-    def _started(self, lease: str, generation: int, began: float, job: str = "") -> Iterator[None]:
+    def _started(self, lease: str, generation: int, began: float, **about_job: str) -> Iterator[None]:
         self.stage.grants_held[self.name] += 1
         try:
-            with super()._started(lease, generation, began, job):
+            with super()._started(lease, generation, began, **about_job):
                 yield
         finally:
             self.stage.grants_held[self.name] -= 1
+
+    def _note_interruption(self, id: str, error: asyncio.CancelledError) -> None:
+        """An interruption that names no write says that nothing was saved. The audit settles one that it names."""
+        if named := write_ids(error):
+            self.in_doubt[id] = named[-1]
+        self.record(Reply, id=id, status="unknown" if named else "refused", error="Cancelled")
 
 
 Activity = Callable[[Client], Awaitable[object]]

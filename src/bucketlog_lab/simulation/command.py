@@ -51,7 +51,8 @@ def run(args: argparse.Namespace) -> int:
         if result.violations:
             failed.append(result.seed)
             rule, detail = result.violations[0]
-            print(f"seed {result.seed}: {rule}: {' '.join(detail.split()):.300}", flush=True)
+            gist = detail.strip().rpartition("\n")[2]  # of a traceback, the last line
+            print(f"seed {result.seed}: {rule}: {gist:.300}", flush=True)
         if sys.stderr.isatty():
             print(f"{done:,} of {len(args.seeds):,}", end="\r", file=sys.stderr)
     print(f"\n{'What happened':<40}{'times':>12}{'in seeds':>10}")

@@ -7,7 +7,7 @@ from bucketlog.api.recovery import recover_async
 from bucketlog.errors import NotRestored
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
-from bucketlog_lab.checker.events import BucketLost
+from bucketlog_lab.checker.events import BucketLost, Troubled
 from bucketlog_lab.simulation.client import Stage
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member, ends
 from bucketlog_lab.simulation.loop import true_time
@@ -41,11 +41,13 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
         del bucket.objects[names.HEAD]
     stage.is_bucket_lost = stage.was_bucket_lost = True
     stage.events.append(BucketLost(at=true_time(), keeps=keeps))
+    lost_at = true_time()
     await asyncio.sleep(rng.uniform(0, 5))
     while stage.is_bucket_lost:  # until the witness sees the new head
         node = operator.machine.new_node()
         await ends(node, node.spawn(_recover(fleet, operator, node)))
         await asyncio.sleep(1)
+    stage.events.append(Troubled(began=lost_at, at=true_time()))
 
 
 async def _recover(fleet: Fleet, operator: Member, node: Node) -> None:

@@ -38,6 +38,7 @@ OTHER_KINDS = (
     "hold_reply",  # waits for `release` after its effect
     "corrupt_body",  # one bit of a read is flipped
     "short_body",  # a read gets a leading part of the object, announced as the whole
+    "wrong_date",  # the reply's Date is out by `seconds`
     "short_page",
     "empty_page",
     "ignore_if_match",

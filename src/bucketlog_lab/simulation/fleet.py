@@ -4,9 +4,10 @@ import asyncio
 import traceback
 from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from random import Random
 
-from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, JoinRefused, NotRestored, Unfinished
+from bucketlog.errors import Corrupt, DiskError, Diverged, Error, InvalidInput, JoinRefused, NotRestored, Unfinished
 from bucketlog_lab.simulation.client import Activity, Client, Stage
 from bucketlog_lab.simulation.plan import Plan, pick
 from bucketlog_lab.simulation.world import Machine, Node
@@ -88,6 +89,8 @@ class Fleet:
                 has_grounds, member.must_join = True, True
             else:
                 has_grounds = stage.was_bucket_lost or not isinstance(error, InvalidInput)
+            if isinstance(error, Diverged | Corrupt | NotRestored | DiskError):
+                stage.note_trouble(node.name)
             if not has_grounds:
                 stage.fail("groundless error", f"{node.name}: {_where(error)}")
         except Exception as error:
@@ -105,6 +108,7 @@ class Fleet:
                 continue
             self.set_aside_if_refused(member)
             node = member.machine.new_node()
+            node.on_crash.append(partial(self._stage.note_trouble, node.name))
             if await ends(node, node.spawn(self._live(member, node))) and self._stage.is_stormy:
                 node.crash()  # it has exited
             await asyncio.sleep(self._rng.expovariate(1 / self._gap_s))

@@ -2,13 +2,15 @@
 
 import asyncio
 from contextlib import suppress
+from copy import copy
 from typing import Any
 
+from bucketlog import aio
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog_lab.simulation import records
-from bucketlog_lab.simulation.client import Activity, Client
+from bucketlog_lab.simulation.client import SECRET, Activity, Client
 from bucketlog_lab.simulation.loop import running_loop, true_time
 
 LOCKS = ("deploy", "index")
@@ -32,13 +34,32 @@ async def hold_lock(client: Client) -> None:
             del client.stage.holders[lease]
 
 
+async def impatient_lock(client: Client) -> None:
+    await records.impatiently(hold_lock(client), client.rng.expovariate(3))
+
+
 async def _write(client: Client) -> None:
+    write = client.rng.choice((records.put, records.add, records.put_many, records.increment))
     try:
-        await client.rng.choice((records.put, records.add, records.put_many, records.increment))(client)
+        await client.rng.choice((_directly, _directly, _from_another_task, _through_another_handle))(client, write)
     except LeaseLost:
         raise
     except Error:
         pass
+
+
+async def _directly(client: Client, write: Activity) -> None:
+    await write(client)
+
+
+async def _from_another_task(client: Client, write: Activity) -> None:
+    await client.in_unrelated_task(_directly(client, write))
+
+
+async def _through_another_handle(client: Client, write: Activity) -> None:
+    node, twin = client.node, copy(client)
+    async with await aio.open(node.machine.path, environment=node.env, bucket=node.bucket, follow=False) as twin.db:
+        await write(twin)
 
 
 async def list_leases(client: Client) -> None:
@@ -57,23 +78,49 @@ async def submit(client: Client) -> None:
         await client.node.db.jobs.submit("once" if id.endswith(("1", "5")) else "thrice", id)
 
 
+async def submit_with_records(client: Client) -> None:
+    id = client.new_id()
+    await client.commit(put={records.some_key(client): id}, submit=[{"name": "thrice", "id": id}])
+
+
 async def cancel_or_retry(client: Client) -> None:
     jobs, id = client.node.db.jobs, _job_id(client)
     with client.operation("cancel or retry"):
-        if client.rng.random() < 0.5:
-            await jobs.cancel(id)
-        else:
+        if cancels := client.rng.random() < 0.7:
+            await jobs.cancel(id := client.rng.choice([id, *(job.id for job in await jobs.list("running"))]))
+        if id.startswith("job-") and (not cancels or client.rng.random() < 0.5):  # the others may have been undone
             client.stage.retried_jobs.add(id)
             await jobs.retry(id)
 
 
-def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefinition]:
-    async def function(job: Any) -> None:
-        await asyncio.sleep(client.rng.choice((0, 0.5, 2.5, 5)))
-        if client.rng.random() < 0.3:
+async def _do_job(client: Client) -> None:
+    rng = client.rng
+    seconds, writes = rng.choice((0, 0.5, 2.5, 5)), rng.choice((0, 0, 0, 1, 4))
+    try:
+        await asyncio.sleep(seconds / (writes + 1))
+    except asyncio.CancelledError:
+        if client.stage.is_stormy and rng.random() < 0.5:  # like a thread, it cannot be stopped
+            await asyncio.sleep(rng.choice((1, 15, 15)))
             await _write(client)
-        if client.rng.random() < 0.05:
-            raise ValueError("the job failed")
+        raise
+    for _ in range(writes):
+        await _write(client)
+        await asyncio.sleep(seconds / (writes + 1))
+    if rng.random() < 0.05:
+        raise ValueError(SECRET)
+
+
+def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefinition]:
+    running: set[str] = set()
+
+    async def function(job: Any) -> None:
+        if job.id in running:
+            client.stage.fail("ran beside itself", f"a runner of {client.name} has two attempts at {job.id} under way")
+        running.add(job.id)
+        try:
+            await _do_job(client)
+        finally:
+            running.discard(job.id)
 
     jobs = {name: JobDefinition(function=client.job(function), attempts=count) for name, count in ATTEMPTS.items()}
     jobs["minutely"] = JobDefinition(function=client.job(function), schedule="* * * * *" if scheduled else None)
@@ -84,7 +131,12 @@ async def work(client: Client) -> None:
     rng, control = client.rng, WorkControl()
     with suppress(Error):
         await submit(client)
-    running_loop().call_later(rng.uniform(3, 15), rng.choice((control.drain, control.drain, control.stop)))
+
+    def stop() -> None:
+        client.stage.note_trouble(client.name)
+        control.stop()
+
+    running_loop().call_later(rng.uniform(3, 15), rng.choice((control.drain, control.drain, stop)))
     jobs = definitions(client, scheduled=client.stage.world.seed % 4 == 0)
     with client.operation("work"):
         await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
@@ -92,8 +144,10 @@ async def work(client: Client) -> None:
 
 ACTIVITIES: dict[str, Activity] = {
     "hold lock": hold_lock,
+    "impatient lock": impatient_lock,
     "list leases": list_leases,
     "submit": submit,
+    "submit with records": submit_with_records,
     "cancel or retry": cancel_or_retry,
     "work": work,
 }

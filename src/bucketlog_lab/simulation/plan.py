@@ -1,11 +1,12 @@
 """What one seed does. Each takes only some of the activities and faults, so that the rest cannot crowd them out."""
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, replace
 from random import Random
 from typing import Any
 
 from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation.schedules import KEEP_SCHEDULE, SUBMIT_FOR_LATER
 
 _TUNINGS: dict[str, Sequence[Any]] = {
     "window_rounds": (3, 6, 16, 512),
@@ -44,17 +45,29 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "census_one_in": (1, 16),
 }
 
-# Half of the seeds lean on one theme: activities, and the faults that they have most to fear from.
+# Most seeds lean on one theme: activities, and the faults that they have most to fear from.
 THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "locks": (("hold lock",), ("stall a holder", "slow heartbeat then cut off", "unreadable heartbeats")),
     "jobs": (("work", "submit"), ("stall a holder", "crash", "doubtful writes")),
-    "crowd": (("burst",), ("stall the combiner", "doubtful writes", "echoed posts", "doubtful write then cut off")),
+    "undone jobs": (("work", "submit with records", "cancel or retry", "rewind"), ("pause",)),
+    "crowd": (
+        ("burst", "change of mind"),
+        ("stall the combiner", "doubtful writes", "echoed posts", "doubtful write then cut off"),
+    ),
     "crowded locks": (("burst", "hold lock"), ("stall a holder", "stall the combiner", "echoed posts")),
     "upkeep": (
         ("put many", "snapshot", "collect", "rewind", "import"),
         ("pause", "old disk", "doubtful write then cut off"),
     ),
 }
+# These take nothing else, since most other faults would excuse what they look for.
+STRICT_THEMES: dict[str, tuple[str, ...]] = {
+    "outages": ("work", "submit", "put", "whole outage"),
+    "slow links": ("work", "submit", "put", "import", "slow downloads"),
+    "delays": ("work", SUBMIT_FOR_LATER, "wrong machine date"),
+    "schedules": (KEEP_SCHEDULE, "wrong date", "whole outage", "crash"),
+}
+_SCHEDULE_STRETCH = 20  # slots are minutes apart
 
 
 @dataclass(frozen=True)
@@ -74,18 +87,20 @@ class Plan:
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
 
     @classmethod
-    def of(cls, seed: int, activities: Iterable[str], mischief: Iterable[str]) -> "Plan":
+    def of(cls, seed: int, activities: Iterable[str], mischief: Iterable[str], only: Collection[str] = ()) -> "Plan":
+        """`only` names the activities and faults to use, in place of those that the seed would draw."""
         rng = Random(f"plan {seed}")
-        theme = rng.choice([*THEMES, *[None] * len(THEMES)])
-        leaning, fearing = THEMES[theme] if theme else ((), ())
-        return cls(
+        theme = rng.choice([*THEMES, *STRICT_THEMES, *[None] * len(THEMES)])
+        leaning, fearing = THEMES.get(theme or "", ((), ()))
+        everyday = [name for name in activities if name not in (KEEP_SCHEDULE, SUBMIT_FOR_LATER)]
+        plan = cls(
             theme,
             Tuning(**{name: Random(f"{name} {seed}").choice(values) for name, values in _TUNINGS.items()}),
             [rng.choice((1, 1, 1, 2)) for _ in range(rng.randint(2, 4) + 2 * ("burst" in leaning))],
             rng.uniform(10, 20 if "burst" in leaning else 35),
             rng.choice((60, 100, 160)),
             rng.choice((0.004, 0.05, 0.2, None)),
-            _some(activities, seed, 0.25 if theme else 0.5) | dict.fromkeys(leaning or ["put"], 8 if theme else 3),
+            _some(everyday, seed, 0.25 if theme else 0.5) | dict.fromkeys(leaning or ["put"], 8 if theme else 3),
             _some(mischief, seed, rng.choice((0.1, 0.3, 0.6))) | dict.fromkeys(fearing, 5),
             rng.choice((1.0, 2.0, 5.0)),
             rng.random() < 0.12,
@@ -93,6 +108,13 @@ class Plan:
             rng.random() < 0.1,
             rng.choice((2, 100)),
         )
+        if only := only or STRICT_THEMES.get(theme or "", ()):
+            doing, fearing_only = ({name: 1.0 for name in table if name in only} for table in (activities, mischief))
+            plan = replace(plan, activities=doing, mischief=fearing_only, loses_bucket=False)
+        if KEEP_SCHEDULE in only:
+            storm_s, gap_s = plan.storm_s * _SCHEDULE_STRETCH, plan.mischief_gap_s * _SCHEDULE_STRETCH
+            plan = replace(plan, storm_s=storm_s, mischief_gap_s=gap_s, processes=[1, 1])
+        return plan
 
 
 def _some(names: Iterable[str], seed: int, share: float) -> dict[str, float]:

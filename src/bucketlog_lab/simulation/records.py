@@ -70,10 +70,26 @@ async def keep_set_small(client: Caller) -> None:
     await client.transact(function)
 
 
-async def impatient_put(client: Caller) -> None:
+async def impatiently(work: Awaitable[object], patience_s: float) -> None:
     with suppress(TimeoutError):
-        async with asyncio.timeout(client.rng.expovariate(10)):
-            await client.rng.choice((put, add, put_many))(client)
+        async with asyncio.timeout(patience_s):
+            await work
+
+
+async def impatient_put(client: Caller) -> None:
+    await impatiently(client.rng.choice((put, add, put_many))(client), client.rng.expovariate(10))
+
+
+async def impatient_transaction(client: Caller) -> None:
+    await impatiently(client.rng.choice((increment, keep_set_small))(client), client.rng.expovariate(1))
+
+
+async def change_of_mind(client: Caller) -> None:
+    """In the midst of a burst, so that the write which it gives up on has been posted."""
+    key = some_key(client)
+    await asyncio.sleep(3 - client.now() % 3 + client.rng.uniform(0, 0.5))
+    await impatiently(client.commit(put={key: client.new_id()}), client.rng.expovariate(20))
+    await client.commit(put={key: client.new_id()})
 
 
 async def burst(client: Caller) -> None:
@@ -133,6 +149,8 @@ ACTIVITIES: dict[str, Callable[[Caller], Awaitable[object]]] = {
     "increment": increment,
     "keep set small": keep_set_small,
     "impatient put": impatient_put,
+    "impatient transaction": impatient_transaction,
+    "change of mind": change_of_mind,
     "burst": burst,
     "settle": settle,
     "get": get,

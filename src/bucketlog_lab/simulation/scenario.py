@@ -7,17 +7,17 @@ import traceback
 from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from hashlib import sha256
 from unittest import mock
 
 from bucketlog.api.base import checkout_of
-from bucketlog.errors import HistoryGone, OutcomeUnknown
+from bucketlog.errors import HistoryGone
 from bucketlog.log import pacing
 from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
-from bucketlog_lab.simulation import holding, records, upkeep
+from bucketlog_lab.simulation import holding, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
@@ -29,7 +29,7 @@ from bucketlog_lab.simulation.probes import counting
 from bucketlog_lab.simulation.witness import Witness
 from bucketlog_lab.simulation.world import Node, World
 
-ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | upkeep.ACTIVITIES
+ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | schedules.ACTIVITIES | upkeep.ACTIVITIES
 
 _BACKOFFS_END_S = 9.0
 _TIME_LIMIT_S = 2000.0
@@ -47,10 +47,7 @@ class Result:
 
 def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) -> Result:
     """`only` names the activities and faults to use, in place of those that the seed would draw."""
-    plan = Plan.of(seed, ACTIVITIES, MISCHIEF)
-    if only:
-        activities, mischief = ({name: 1.0 for name in table if name in only} for table in (ACTIVITIES, MISCHIEF))
-        plan = replace(plan, theme=None, activities=activities, mischief=mischief, loses_bucket=False)
+    plan = Plan.of(seed, ACTIVITIES, MISCHIEF, only)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
     with (
@@ -68,7 +65,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) ->
                 stage.violations.append(Violation("unexpected exception", "".join(traceback.format_exception(error))))
     history = stage.events[: stage.recorded]
     requests = bucket.requests[: stage.requested]
-    report = check(history)
+    report = check(history, knows_troubles=True)
     fingerprint = sha256(b"".join([*map(encode, history), repr(requests).encode()])).hexdigest()[:16]
     lines = stage.notes + [(event.at, encode(event).decode().strip()) for event in history] if verbose else []
     lines += [(sent.time, f"    {' '.join(sent[1:])}") for sent in requests if verbose]
@@ -98,6 +95,8 @@ async def _storm_then_calm(stage: Stage, plan: Plan) -> None:
     stage.events.append(Calm(at=true_time()))
     for member, client in clients:
         await client.node.run(fleet.attempt(member, client, _finish(client)))
+    if schedules.KEEP_SCHEDULE in plan.activities:
+        await schedules.audit([client for _, client in clients])
     newcomer = Member("newcomer", stage.world.machine("newcomer"))
     client = await _working_client(stage, fleet, newcomer)
     await client.node.run(_audit(client))
@@ -145,7 +144,7 @@ async def _audit(client: Client) -> None:
     for id, store_id in client.in_doubt.items():
         try:
             await client.settle(id, store_id)
-        except (OutcomeUnknown, HistoryGone) as error:
+        except HistoryGone as error:
             if window_of(parse_id(store_id)).start >= (await checkout_of(client.db).head()).index.first_round:
                 client.stage.fail("groundless error", f"the log holds every round that could decide {id}, yet: {error}")
     if client.stage.reached["granted: lock"]:

@@ -15,6 +15,7 @@ async def snapshot(client: Client) -> None:
 async def collect(client: Client) -> None:
     with client.operation("gc"):
         keep_s = client.rng.choice((0, 0, 5, None))
+        client.stage.is_history_shortened |= keep_s is not None
         await client.node.db.gc(keep_history=keep_s, remember=keep_s is not None and client.rng.random() < 0.3)
 
 
@@ -34,10 +35,15 @@ async def import_records(client: Client) -> None:
     await client.write(lambda id: client.node.db.import_file(file, message=id), put=rows)
 
 
+async def impatient_reset(client: Client) -> None:
+    await records.impatiently(client.rng.choice((rewind, import_records))(client), client.rng.expovariate(2))
+
+
 ACTIVITIES: dict[str, Activity] = {
     "snapshot": snapshot,
     "collect": collect,
     "verify": verify,
     "rewind": rewind,
     "import": import_records,
+    "impatient reset": impatient_reset,
 }

@@ -1,11 +1,13 @@
 """Watches every version of `head` as it lands.
 
-It records the log for the checker, counts the rare paths, and sees to it that nothing `head` needs is missing.
+It records the log for the checker, counts the rare paths, and sees to it that nothing `head` needs is missing,
+nothing is forgotten before its time, and no job's output is logged.
 """
 
 import json
 from collections import defaultdict
 
+from bucketlog.jobs.keys import JOB
 from bucketlog.leases.grants import lease_key
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
@@ -13,7 +15,7 @@ from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.checker.events import Logged
-from bucketlog_lab.simulation.client import Stage
+from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
 
 _GRANTS = lease_key("")
@@ -49,6 +51,7 @@ class Witness:
         self._count_changes(before, head)
         self._attachments[frame.round] = frame.attachment_keys()
         self._require_objects(head)
+        self._require_history(before, head)
         if frame.is_reset:
             self._record_reset(before, head, frame)
         else:
@@ -84,6 +87,13 @@ class Witness:
         if missing := sorted(self._needed - objects.keys()):
             self._stage.fail("live object deleted", f"round {head.position.round} needs {missing}")
 
+    def _require_history(self, before: Head, head: Head) -> None:
+        """No run is as long as the history that a store keeps by default."""
+        stage = self._stage
+        is_excused = stage.is_history_shortened or stage.was_bucket_lost
+        if head.index.snapshots[0] != before.index.snapshots[0] and not is_excused:
+            stage.fail("forgot too soon", f"round {head.position.round} dropped history")
+
     def _record_reset(self, before: Head, head: Head, frame: Frame) -> None:
         [(commit, note)], lineage = frame.commit_notes(), head.index.lineages[-1]
         cause = "import" if frame.lineage == before.position.lineage else lineage.cause
@@ -108,6 +118,11 @@ class Witness:
             written = by_commit[commit]
             records = {key.decode(): value for key, value in written.items() if not key.startswith(SYSTEM)}
             leases = {key[len(_GRANTS) :].decode(): value for key, value in written.items() if key.startswith(_GRANTS)}
+            jobs = {key[len(JOB) :].decode(): value for key, value in written.items() if key.startswith(JOB)}
+            if any(SECRET.encode() in value for value in written.values() if value):
+                self._stage.fail("output logged", f"commit {commit} holds what a job raised")
+            if forgotten := [id for id, value in jobs.items() if value is None]:
+                self._stage.fail("forgot too soon", f"commit {commit} dropped the jobs {forgotten}")
             entry = Logged(
                 at=true_time(),
                 commit=commit,
@@ -118,6 +133,7 @@ class Witness:
                 delete=[key for key, value in records.items() if value is None],
                 granted=[name for name, value in leases.items() if value is not None],
                 closed=[name for name, value in leases.items() if value is None],
+                jobs={id: json.loads(value).get("state", "pending") for id, value in jobs.items() if value},
             )
             self._stage.events.append(entry)
             self._stage.reached.update(f"granted: {name.partition('/')[0]}" for name in entry.granted)

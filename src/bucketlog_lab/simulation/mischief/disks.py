@@ -9,13 +9,15 @@ from bucketlog_lab.simulation.world import Machine, Node
 
 
 def full_disk(storm: Storm) -> None:
-    machine, limits = storm.member().machine, storm.file_limits
+    machine, limits, seconds = storm.member().machine, storm.file_limits, storm.some_seconds()
+    storm.stage.note_trouble(seconds=seconds)  # the machine may start more processes meanwhile
     if storm.rng.random() < 0.5:
         machine.set_free_bytes(storm.rng.choice((0, 300, 2000)))
-        storm.for_a_while(f"{machine.name}'s disk is full", lambda: machine.set_free_bytes(None))
+        storm.for_a_while(f"{machine.name}'s disk is full", lambda: machine.set_free_bytes(None), seconds)
     else:  # the system refuses writes that the check for room had allowed
         limits[machine] = storm.rng.choice((0, 200, 5000, 100_000))
-        storm.for_a_while(f"{machine.name}'s files end at {limits[machine]} bytes", lambda: limits.pop(machine, None))
+        what = f"{machine.name}'s files end at {limits[machine]} bytes"
+        storm.for_a_while(what, lambda: limits.pop(machine, None), seconds)
 
 
 def crash_between_disk_writes(storm: Storm) -> None:
@@ -57,6 +59,7 @@ def damaged_disk(storm: Storm) -> None:
     is_live = rng.random() < 0.5
     machine = member.machine if is_live else storm.fleet.replace_disk(member, member.machine, must_join=False)
     storm.stage.damaged.add(machine.name)
+    storm.stage.note_trouble_on(machine, storm.plan.storm_s)
     # SQLite's own files are changed only while no process has them open.
     pattern = ".bucketlog/shelves/*/*" if is_live or rng.random() < 0.5 else ".bucketlog/state/*"
     if files := sorted(filter(Path.is_file, machine.path.glob(pattern))):

@@ -36,10 +36,19 @@ def reboot(storm: Storm) -> None:
     storm.stage.note(f"{machine.name} reboots")
 
 
+def wrong_machine_date(storm: Storm) -> None:
+    machine = storm.member().machine
+    machine.clock.wall_error_s = storm.rng.choice((-600, -20, 20, 600))
+    storm.stage.note_trouble_on(machine)
+    storm.stage.note(f"{machine.name}'s date is out by {machine.clock.wall_error_s} s")
+
+
 def clock_jump(storm: Storm) -> None:
     machine = storm.member().machine
     machine.clock.wall_error_s = storm.rng.choice((-86400, -3600, -20, 20, 3600, 30 * 86400))
     machine.clock.jump(seconds := storm.rng.choice((0, 0, 10, 1000)))
+    storm.stage.note_trouble_on(machine)
     if seconds:
+        storm.stage.note_trouble()
         storm.stage.events.append(Leapt(at=true_time(), checkout=machine.name))
     storm.stage.note(f"{machine.name}'s date is out by {machine.clock.wall_error_s} s; its uptime gains {seconds} s")

@@ -1,12 +1,12 @@
 """What goes wrong with the bucket, and with writers just as they use it."""
 
 from bucketlog.protocol import names
-from bucketlog_lab.simulation.faults import KINDS
+from bucketlog_lab.simulation.faults import KINDS, Fault
 from bucketlog_lab.simulation.mischief.storm import PREFIXES, Storm
 from bucketlog_lab.simulation.world import Node
 
 # A bucket that ignores conditions breaks what every promise assumes: `init` and `join` refuse it.
-_STORE_FAULTS = [kind for kind in KINDS if not kind.startswith("ignore_")]
+_STORE_FAULTS = [kind for kind in KINDS if not kind.startswith("ignore_") and kind != "wrong_date"]
 _DOUBTFUL_WRITES = ("lost_reply", "applied_500", "resent", "hang_reply", "late_write", "hold", "hold_reply", "latency")
 _CUT_OFF = ("outage", "hang", "slow_down", "missing", "denied")
 
@@ -27,6 +27,22 @@ def doubtful_writes(storm: Storm) -> None:
 
 def cut_off(storm: Storm) -> None:
     storm.inject(storm.rng.choice(_CUT_OFF), None, "", storm.some_client(), 1)
+
+
+def whole_outage(storm: Storm) -> None:
+    """Nobody can reach the bucket, or nobody can write to it, for longer than a lease lasts. It may cost no job.
+
+    Silence is a hold. A request that hangs outlasts the outage by more than these short TTLs, and so is one sender's.
+    """
+    kind, method = storm.rng.choice(("outage", "hold", "slow_down")), storm.rng.choice((None, None, "PUT,DELETE"))
+    storm.inject_harmless(Fault(kind, method), storm.rng.uniform(3, 12))
+
+
+def slow_downloads(storm: Storm) -> None:
+    """A runner's restore takes longer than a lease lasts, while its small requests go through. It may cost no job."""
+    client, seconds = storm.some_client(), storm.rng.uniform(3, 8)
+    fault = Fault("drip_body", "GET", "lineages/", client, seconds=seconds, when=lambda key: "/parts/" in key)
+    storm.inject_harmless(fault, storm.rng.uniform(3, 12))
 
 
 def doubtful_write_then_cut_off(storm: Storm) -> None:
@@ -106,6 +122,12 @@ def stall_the_combiner(storm: Storm) -> None:
 def bucket_clock_jump(storm: Storm) -> None:
     storm.bucket.clock_error_s += storm.rng.choice((-60, -5, 5, 60, 3600))
     storm.stage.note(f"the bucket's clock is out by {storm.bucket.clock_error_s} s")
+
+
+def wrong_date(storm: Storm) -> None:
+    """In one reply, or in all of them for some seconds."""
+    error_s, count = storm.rng.choice((30, 30, -30)) * 86400, storm.rng.choice((1, None))
+    storm.inject_harmless(Fault("wrong_date", seconds=error_s, count=count), storm.rng.uniform(2, 15))
 
 
 def noise(storm: Storm) -> None:

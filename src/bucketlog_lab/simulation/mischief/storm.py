@@ -7,6 +7,7 @@ from random import Random
 
 from bucketlog_lab.checker.events import Frozen
 from bucketlog_lab.simulation.client import Stage
+from bucketlog_lab.simulation.faults import Fault
 from bucketlog_lab.simulation.fleet import Fleet, Member
 from bucketlog_lab.simulation.loop import Process, running_loop, true_time
 from bucketlog_lab.simulation.plan import Plan, pick
@@ -15,6 +16,7 @@ from bucketlog_lab.simulation.world import Machine, Node
 Mischief = Callable[["Storm"], None]
 
 PREFIXES = ("", "", "", "head", "head", "lineages/", "leases/", "inbox/")
+_LONGEST_HOLD_S = 18.0
 _NO_FILE_LIMIT = resource.getrlimit(resource.RLIMIT_FSIZE)
 
 
@@ -32,12 +34,13 @@ class Storm:
         self.file_limits: dict[Machine, int] = {}
         self.at_disk_write: list[Callable[[Node], None]] = []
         self._file_limit: int | None = None
+        self.harmless: list[Fault] = []  # these may cost no job an attempt
 
     async def run(self, mischief: Mapping[str, Mischief]) -> None:
         """Returns when the storm is over, with everything healed."""
         loop, plan = running_loop(), self.plan
         loop.before_step, self.bucket.on_request = self._before_step, self._on_request
-        self.stage.world.on_disk_write = self._on_disk_write
+        self.stage.world.on_disk_write, self.bucket.on_fault = self._on_disk_write, self._on_fault
         ends_at = true_time() + plan.storm_s
         try:
             while (left_s := ends_at - true_time()) > 0:
@@ -74,6 +77,13 @@ class Storm:
         fault = self.bucket.inject(kind, method, prefix, client=client, probability=probability, seconds=seconds)
         self.for_a_while(repr(fault), lambda: self.bucket.heal(fault))
 
+    def inject_harmless(self, fault: Fault, seconds: float) -> None:
+        """Not while another is in force: together they would be a worse fault than either."""
+        if not any(other in self.bucket.faults for other in self.harmless):
+            self.harmless.append(fault)
+            self.bucket.faults.append(fault)
+            self.for_a_while(repr(fault), lambda: self.bucket.heal(fault), seconds)
+
     def some_client(self) -> str | None:
         nodes = self.member().live_nodes()
         return self.rng.choice(nodes).name if nodes and self.rng.random() < 0.6 else None
@@ -100,6 +110,10 @@ class Storm:
                 aim[2](node)
                 return
 
+    def _on_fault(self, client: str, fault: Fault) -> None:
+        if fault not in self.harmless:
+            self.stage.note_trouble(client, fault.seconds or _LONGEST_HOLD_S)
+
     def _on_disk_write(self) -> None:
         node = running_loop().current
         if self.at_disk_write and self._file_limit is None and isinstance(node, Node) and self.rng.random() < 0.3:
@@ -114,20 +128,26 @@ class Storm:
     def pause(self, node: Node, seconds: float) -> None:
         if not node.paused:
             node.pause()
+            self.stage.note_trouble(node.name, seconds)
             # A suspended machine's timers lose the time, though its clock does not.
             began, lost = true_time(), self.rng.choice((0, 1))
             self.for_a_while(f"{node.name} is paused", lambda: node.resume(lost * (true_time() - began)), seconds)
 
     def freeze(self, machine: Machine, seconds: float) -> None:
+        """If its date runs on, as on a laptop that sleeps, it has the means to notice, and so no excuse."""
         began = true_time()
+        date_runs = not self.plan.mischief.keys() & {"clock jump", "wrong machine date"} and self.rng.random() < 0.5
 
         def thaw() -> None:
             machine.thaw()
-            self.stage.events.append(Frozen(began=began, at=true_time(), checkout=machine.name))
+            if not date_runs:
+                machine.clock.wall_error_s -= true_time() - began
+                self.stage.events.append(Frozen(began=began, at=true_time(), checkout=machine.name))
 
         if not machine.is_frozen:
             machine.freeze()
-            self.for_a_while(f"{machine.name} is frozen", thaw, seconds)
+            self.stage.note_trouble_on(machine, seconds)
+            self.for_a_while(f"{machine.name} is frozen, {date_runs=}", thaw, seconds)
 
     def _limit_files(self, limit: int | None) -> None:
         if limit != self._file_limit:

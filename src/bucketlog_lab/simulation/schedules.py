@@ -1,0 +1,53 @@
+"""Jobs that wait for their time: delayed ones, and a scheduled one whose times the machines disagree on."""
+
+import asyncio
+from typing import Any
+
+from bucketlog.jobs.control import WorkControl
+from bucketlog.jobs.cron import slot_of
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog_lab.checker.events import Due, Scheduled
+from bucketlog_lab.simulation.client import Activity, Client
+from bucketlog_lab.simulation.environment import EPOCH_S
+from bucketlog_lab.simulation.loop import running_loop, true_time
+
+KEEP_SCHEDULE = "keep schedule"
+SUBMIT_FOR_LATER = "submit for later"
+_DATE_ERROR_S = 4.0  # a clock that is out by less is taken to agree
+_NAME = "report"
+_SCHEDULES = ("0-59/2 * * * *", "1-59/2 * * * *")
+_PERIOD_S = 120.0
+
+
+async def submit_for_later(client: Client) -> None:
+    id, delay_s = client.new_id(), client.rng.uniform(5, 30)
+    client.record(Due, job=id, at=true_time() + delay_s - _DATE_ERROR_S)
+    with client.operation("submit"):
+        await client.node.db.jobs.submit("thrice", id, delay=delay_s)
+
+
+async def keep_schedule(client: Client) -> None:
+    await _serve(client, client.rng.choice(_SCHEDULES), client.rng.uniform(30, 150))
+
+
+async def audit(clients: list[Client]) -> None:
+    """Whichever definition the store has taken, a runner with that one is now up for two periods."""
+    served_from = true_time()
+    runners = zip(clients, _SCHEDULES, strict=False)
+    await asyncio.gather(*(client.node.run(_serve(client, schedule, 2 * _PERIOD_S)) for client, schedule in runners))
+    clients[0].record(Scheduled, name=_NAME, period_s=_PERIOD_S, began=0.0, served_from=served_from)
+
+
+async def _serve(client: Client, schedule: str, seconds: float) -> None:
+    async def report(job: Any) -> None:
+        client.record(Due, job=job.id, at=(slot_of(_NAME, job.id) or 0) - EPOCH_S - _DATE_ERROR_S)
+        await asyncio.sleep(1)
+
+    control = WorkControl()
+    running_loop().call_later(seconds, control.drain)
+    definition = JobDefinition(function=client.job(report), schedule=schedule)
+    with client.operation("work"):
+        await client.node.db.work({_NAME: definition}, ttl=3, control=control)
+
+
+ACTIVITIES: dict[str, Activity] = {KEEP_SCHEDULE: keep_schedule, SUBMIT_FOR_LATER: submit_for_later}
