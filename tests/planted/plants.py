@@ -5,18 +5,31 @@ import inspect
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from types import SimpleNamespace
 from unittest import mock
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.interface import Hint, NotModified, Unknown
+from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
+from bucketlog.jobs import keys, ledger, management, submissions
+from bucketlog.jobs.attempt import Attempts
+from bucketlog.jobs.custody import Custody
+from bucketlog.jobs.execution import Executor
+from bucketlog.jobs.rewinds import UndoneJobs
+from bucketlog.jobs.scheduler import Scheduler
+from bucketlog.leases import fences
 from bucketlog.leases.deadline import Deadline
 from bucketlog.leases.heartbeats import Heartbeat, Revoked
+from bucketlog.leases.keeper import Keeper
 from bucketlog.leases.observations import Observations
+from bucketlog.leases.reprieve import Reprieve
 from bucketlog.local.copy import Status, View
 from bucketlog.local.view import Tables
+from bucketlog.log import doubts, timekeeping
 from bucketlog.log.checkout import Checkout
+from bucketlog.log.doubts import Doubts
 from bucketlog.log.pending import PendingWrites, Write
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
@@ -26,6 +39,7 @@ from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage
 from bucketlog.upkeep.resets.reset import Replacement
 from bucketlog_lab.simulation import BucketClient
+from bucketlog_lab.simulation.plan import STRICT_THEMES
 
 
 @dataclass
@@ -86,6 +100,94 @@ def expiry_counts_from_the_grant_not_the_last_renewal(time_left_s, observations,
     return grant.granted_at + grant.ttl_s - observations._checkout.env.wall_time()
 
 
+@plant(Environment, "age_s", breaks=["two holders", "stale read"], needs=["hold lock", "put", "get", "freeze"])
+def time_asleep_is_not_counted(age_s, env, moment):
+    return env.now() - moment.uptime
+
+
+@plant(fences, "_entered_blocks", breaks=["write after its grant closed"], needs=["hold lock", "pause"])
+def a_write_from_a_pool_is_not_fenced(entered_blocks, checkout):
+    return entered_blocks(checkout) or [SimpleNamespace(fence=None)]
+
+
+@plant(fences, "_scope", breaks=["write after its grant closed"], needs=["hold lock", "pause"])
+def a_write_through_another_handle_is_not_fenced(scope, checkout):
+    return checkout
+
+
+# Jobs
+
+NEEDLESS = ["needless start", "job spent"]
+
+
+@plant(Custody, "regain", breaks=NEEDLESS, needs=STRICT_THEMES["outages"])
+async def an_outage_ends_the_attempt(regain, custody):
+    return False
+
+
+@plant(Reprieve, "left_s", breaks=NEEDLESS, needs=STRICT_THEMES["outages"])
+def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
+    return 0.0
+
+
+@plant(Keeper, "_check_head", breaks=NEEDLESS, needs=STRICT_THEMES["slow links"])
+async def a_lease_waits_for_the_restore(check_head, keeper):
+    pass
+
+
+@plant(Custody, "is_mine", breaks=["write after its grant closed"], needs=["work", "submit", "pause", "cut off"])
+def a_runner_takes_back_a_job_that_another_has_started(is_mine, custody, attempt):
+    return True
+
+
+@plant(Executor, "_call", breaks=["ran beside itself"], needs=["work", "submit", "cancel or retry"])
+async def a_callable_that_will_not_stop_is_forgotten(call, executor, function, job, tenure, stop, ending):
+    try:
+        await call(executor, function, job, tenure, stop, ending)
+    finally:
+        ending.straggler = None
+
+
+@plant(Attempts, "_close", breaks=["output logged"], needs=["work", "submit"])
+def what_a_job_raised_goes_into_the_ledger(close, attempts, held, outcome, error, *result):
+    return close(attempts, held, outcome, held.ending.exception or error, *result)
+
+
+@plant(management, "cancellation", breaks=["write after cancel"], needs=["work", "submit", "cancel or retry"])
+def a_cancel_leaves_the_fence_open(cancellation, entry, now):
+    if (request := cancellation(entry, now)) is None:
+        return None
+    changes = dict(zip(request.writes.keys, request.writes.values, strict=True))
+    changes.pop(keys.grant_key(entry.id), None)
+    return replace(request, writes=ledger.writes_of(changes))
+
+
+@plant(UndoneJobs, "note", breaks=["job outlived its rewind"], needs=["submit with records", "rewind"])
+def a_rewind_leaves_the_jobs(note, jobs, undone):
+    pass
+
+
+# Times
+
+
+@plant(timekeeping, "_agree", breaks=["started too soon", "forgot too soon"], needs=STRICT_THEMES["schedules"])
+def one_date_is_believed(agree, one_s, other_s):
+    return True
+
+
+@plant(submissions, "redate", breaks=["started too soon"], needs=STRICT_THEMES["delays"])
+async def a_delay_counts_from_the_submitters_date(redate, checkout, jobs):
+    return False
+
+
+@plant(Scheduler, "_due_request", breaks=["slot run twice"], needs=["keep schedule"])
+def each_runner_follows_its_own_file(due_request, scheduler, view):
+    for each in scheduler._followed:
+        if each.entry.record:
+            each.entry = replace(each.entry, record=replace(each.entry.record, terms=each.own))
+    return due_request(scheduler, view)
+
+
 # Reads
 
 
@@ -141,6 +243,16 @@ def the_combiner_has_no_duplicate_check(proves_undecided, recent, proposal):
 def a_timeout_is_reported_as_not_written(give_up, write, cause):
     write.stage = Stage.UNSENT
     give_up(write, cause)
+
+
+@plant(doubts, "_may_be_saved", breaks=["refused write applied"], needs=["impatient reset"])
+def an_interruption_names_no_write(may_be_saved, write):
+    return False
+
+
+@plant(Doubts, "ids", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
+def a_write_does_not_wait_for_an_abandoned_one(ids, doubts):
+    return []
 
 
 @plant(PendingWrites, "read_decisions", breaks=["refused write applied"], needs=["put", "doubtful writes"])

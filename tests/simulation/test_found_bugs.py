@@ -11,11 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog import write_ids
-from bucketlog.errors import DiskError, Diverged, Error, OutcomeUnknown, Unavailable
+from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.database import Database
 from bucketlog.protocol.head import HeadBytes, Traffic
 from bucketlog.tuning import Tuning
+from bucketlog.upkeep.folding import current
+from bucketlog.upkeep.resets import rewind
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
@@ -286,3 +288,21 @@ async def test_an_import_that_is_cancelled_as_it_tidies_up_names_its_saved_write
             await importing
         [id] = write_ids(cancelled.value)
         assert (await a.db.outcome(id)).saved
+
+
+@virtual
+async def test_a_rewind_that_collection_overtakes_does_not_miss_the_jobs_that_it_undoes():
+    with World(tuning=Tuning(seal_bytes=1, inline_min_bytes=0, inline_max_bytes=0)) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        await b.db.commit(put={"photo": 1}, submit=[{"name": "thumbnail", "id": "undone"}])
+
+        async def collect_then_go_on(checkout):
+            for value in range(4):
+                await b.db.put("k", value)
+            await b.db.snapshot()
+            await b.db.gc(keep_history=0)
+            return await current(checkout)
+
+        with mock.patch.object(rewind, "current", collect_then_go_on), pytest.raises(HistoryGone):
+            await a.db.rewind(0)
+        assert (await a.db.get("photo")).exists
