@@ -9,6 +9,7 @@ from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnk
 from bucketlog.api.base import checkout_of
 from bucketlog.log.attachments import Attachments, Prepared, ReadAhead
 from bucketlog.log.inbox import Inbox
+from bucketlog.log.pending import Exposure, Write
 from bucketlog.log.signals import Signal
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
@@ -64,6 +65,33 @@ async def test_the_log_refuses_a_write_whose_holder_has_not_noticed_that_its_gra
         assert not (await b.db.get("k")).exists
 
 
+@virtual
+async def test_a_write_that_was_refused_while_its_work_was_suspended_is_saved_under_the_next_lease():
+    with World() as world:
+        a, b = await two_checkouts(world)
+        fence = TrustingFence((await a.db.put("grant", "first")).commit, (await b.db.put("grant", "second")).commit)
+        assert (await checkout_of(a.db).commit(build_request(put={"k": 1}), [fence])).commit == 3
+
+
+@virtual
+async def test_a_write_that_was_cancelled_while_its_work_was_suspended_is_sent_again():
+    with World() as world:
+        a, b = await two_checkouts(world, timeout=5)
+        fence = TrustingFence((await a.db.put("grant", "first")).commit, 2)
+        world.bucket.inject("hang", "PUT", "head", client="a")
+
+        async def cancel_and_go_on(generation):
+            [doubt] = (a.machine.path / ".bucketlog" / "doubts").iterdir()
+            assert not (await b.db.outcome(doubt.name)).saved
+            world.bucket.heal()
+            fence.generation = (await b.db.put("grant", "second")).commit
+            return True
+
+        fence.goes_on_after = cancel_and_go_on
+        decision = await checkout_of(a.db).commit(build_request(put={"k": 1}), [fence])
+        assert (await b.db.get("k")).version == decision.commit
+
+
 @pytest.mark.parametrize("fault", ["hang", "hang_reply"])
 @virtual
 async def test_a_write_that_was_in_doubt_when_its_work_was_suspended_is_saved_once(fault):
@@ -92,6 +120,33 @@ async def test_a_write_in_doubt_is_not_refused_for_the_precondition_that_its_own
         world.bucket.inject("lost_reply", "PUT", "head", count=1)
         saved = await a.db.put("k", 1, if_absent=True)
         assert (await b.db.get("k")).version == saved.commit
+
+
+@virtual
+async def test_a_posted_write_is_left_to_the_log_though_its_precondition_fails_for_now():
+    with World() as world:
+        a, _ = await two_checkouts(world)
+        await a.db.put("k", "deleted before the post is read")
+        checkout = checkout_of(a.db)
+        at, writer = await checkout.sync(), checkout._committer._writer
+        writer._pending.add(write := Write(build_request(put={"k": 1}, expect={"k": 0}), [], -1))
+        Exposure(writer._pending.ready(at), None)
+        assert writer._sendable(at) == [write]
+
+
+@virtual
+async def test_no_write_is_judged_by_a_copy_that_is_behind_head():
+    with World() as world:
+        a, b = await two_checkouts(world, timeout=5)
+        reply = world.bucket.inject("hold_reply", "PUT", "head", count=1)
+        first = a.spawn(a.db.commit(add={"n": 1}))
+        await reply.reached()
+        a.machine.set_free_bytes(0)
+        reply.release()
+        await first
+        a.machine.set_free_bytes(None)
+        await a.db.commit(add={"n": 1})
+        assert (await b.db.get("n")).value == 2
 
 
 @virtual
@@ -199,7 +254,7 @@ async def test_a_stray_file_among_the_doubts_holds_up_no_write():
 async def test_a_large_commit_whose_upload_was_collected_is_uploaded_again():
     with World(tuning=Tuning(attachment_bytes=10)) as world:
         a, b = await two_checkouts(world)
-        upload = world.bucket.inject("hold_reply", "PUT", "lineages/", client="a", count=1)
+        upload = world.bucket.inject("hold_reply", "PUT", names.LINEAGES, client="a", count=1)
         writing = a.spawn(a.db.put("k", "x" * 100))
         await upload.reached()
         a.pause()

@@ -279,3 +279,16 @@ def test_a_commit_that_could_be_read_two_ways_is_refused(fields):
 def test_an_escaped_colon_does_not_hide_a_repeated_field(colon):
     with pytest.raises(InvalidInput, match="repeats a field"):
         parse_json(f'{{"a": 1, "a": "{colon}"}}', "The value")
+
+
+def test_a_refused_write_is_no_commit():
+    draft = Draft(START.lineage, START.commit, START.digest)
+    draft.decide(ID, Verdict.CONFLICT, Note(message="refused"))
+    draft.decide(ID[::-1], Verdict.COMMITTED, Note(message="saved"))
+    assert [(commit, note.message) for commit, note in draft.frame(START, 0.0).commit_notes()] == [(1, "saved")]
+
+
+@pytest.mark.parametrize("amount", [True, "1"])
+def test_an_amount_is_a_number(amount):
+    with pytest.raises(InvalidInput):
+        build_request(add={"key": amount})
