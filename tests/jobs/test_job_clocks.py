@@ -90,6 +90,18 @@ async def test_wrong_dates_as_a_job_ends_move_neither_its_retry_nor_its_pruning(
 
 
 @virtual
+async def test_a_job_keeps_its_id_though_its_runner_has_only_ever_heard_an_old_date(starts):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        spell = asyncio.create_task(wrong_dates(world, -MONTH_S, 12))
+        runner = await start_runner(world, "a", starts.definition())
+        await runner.db.jobs.submit("job", "finished")
+        await spell
+        assert starts.ids == ["finished"]
+        await asyncio.sleep(100)
+        assert not (await runner.db.jobs.submit("job", "finished")).created
+
+
+@virtual
 async def test_a_cancel_under_a_wrong_date_keeps_the_id(starts):
     with World(tuning=Tuning(job_prune_interval_s=5)) as world:
         engineer = await world.start("engineer")

@@ -264,7 +264,7 @@ class Attempts:
             request = self._freeing_seat(held, f"job {held.entry.id}: {attempt.outcome}")
             if result and not is_cancelled:
                 request = ledger.joined(ledger.joined(result[0], submissions.adding(standing.view, result[1])), request)
-            return _after(standing.stored, attempt, held, now), request
+            return _after(standing.stored, attempt, held, now, self._checkout.remote.clock.latest()), request
 
         stored = await custody.close(completion)
         recorded = filter(custody.is_mine, stored.attempts if stored else ())
@@ -326,15 +326,15 @@ def _waiting_entry(offer: Offer, view: View) -> Entry:
     raise Conflict(f"The job {id!r} is no longer waiting.")
 
 
-def _after(stored: Stored, attempt: Attempt, held: _Held, now: float) -> Stored:
+def _after(stored: Stored, attempt: Attempt, held: _Held, now: float, kept_from: float) -> Stored:
     definition = held.definition
     if attempt.outcome in ("lost", "stopped", "cancelled"):
-        return replace(stored, spared=stored.spared + held.is_spared).abandoned(attempt, held.custody.claim, now)
+        return replace(stored, spared=stored.spared + held.is_spared).abandoned(attempt, held.custody.claim, kept_from)
     stored = stored.after(attempt)
     if attempt.outcome == "done":
-        return stored.ended("done", now, definition.keep_days)
+        return stored.ended("done", kept_from, definition.keep_days)
     if (failures := stored.count("failed", "timeout")) > definition.retries:
-        return stored.ended("failed", now, definition.keep_days)
+        return stored.ended("failed", kept_from, definition.keep_days)
     return replace(stored, due_at=round(now + definition.retry_delay_s(failures), 3))
 
 

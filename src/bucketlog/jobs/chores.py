@@ -66,7 +66,7 @@ class Chores:
         yield Chore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
 
     async def requeue_orphans(self) -> None:
-        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.remote.clock.present()
+        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.remote.clock.latest()
         request = Request()
         for entry in await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None):
             if entry and not entry.is_held:

@@ -61,7 +61,7 @@ async def work(
         if not grant.name.startswith(JOB_LEASES):
             return None
         return ledger.taking_back(
-            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.remote.clock.present()
+            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.remote.clock.latest()
         )
 
     await checkout.sync()
