@@ -3,6 +3,7 @@
 import asyncio
 import pkgutil
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -44,8 +45,8 @@ async def _finish(client: Client) -> None:
     await client.insist(lambda: records.add(client), errors.Conflict)  # another member may be ending a rewind
     await client.insist(lambda: client.scan(f"{client.prefix}count/"))
     for id, store_id in client.in_doubt.items():
-        with suppress(errors.OutcomeUnknown, errors.Unavailable):  # its part of the log may have been collected
-            await client.settle(id, store_id)
+        with suppress(errors.HistoryGone):  # its part of the log may have been collected
+            await client.insist(partial(client.settle, id, store_id))
 
 
 async def _note_advances(client: Client) -> None:
