@@ -17,6 +17,7 @@ _UNCONTENDED_TURNS = 4
 _UNCOUNTED_S = 0.2
 _FIRST_COUNT_S = 1.0
 _LARGEST_GUESS = 1400
+_REMEMBERED_ROUNDS = 128  # a post is judged only if its writer has seen one of them
 
 
 class Combiner:
@@ -62,7 +63,7 @@ class Combiner:
 
     def note_round(self, head: Head, offered: list[Proposal]) -> None:
         self._swapped_at = self._env.now()
-        self.inbox.recent.extend(head.frames[-1:], self._env.tuning.kept_rounds)
+        self.inbox.recent.extend(head.frames[-1:], _REMEMBERED_ROUNDS)
         self.inbox.forget(offered)
         self.inbox.expect(head.traffic.crowd)
 
