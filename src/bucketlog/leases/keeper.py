@@ -161,7 +161,7 @@ class Keeper:
         """One try: the next tick makes another."""
         granted, sent_at = self._granted(), self._env.moment()
         timeout_s = min([REQUEST_TIMEOUT_S, *(kept.renewal.timing.ttl_s / 2 for kept in granted)])
-        with suppress(Corrupt):
+        with self._side.hurrying(), suppress(Corrupt):
             if (fetched := await self._read_head(_FRONT_BYTES, timeout_s)) is None:
                 return
             head = None

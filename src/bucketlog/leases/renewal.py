@@ -12,6 +12,9 @@ from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.timing import Timing
 from bucketlog.log.checkout import Checkout
 
+_LATE_TIMER_S = 0.02
+_MOST_WAITS = 4
+
 
 class Renewal:
     """Each try has its own counter and is sent once, so the bytes in the bucket tell which send to count from.
@@ -29,6 +32,7 @@ class Renewal:
         self.is_closing = False  # the holder's own commit may close the grant, so only its decision tells of a loss
         self._etag = CREATE
         self._last_counter = 0
+        self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
         side.start(self._run)
 
@@ -43,25 +47,36 @@ class Renewal:
             await self._delete()
 
     async def _run(self) -> None:
-        deadline, timing = self.deadline, self.timing
-        tries: list[asyncio.Task[None]] = []
+        deadline = self.deadline
         try:
             while not deadline.has_ended:
                 # Grants made together, as at midnight, drift apart.
-                due_s = timing.renewal_s * self._env.random.uniform(0.9, 1.0)
+                due_s = self.timing.renewal_s * self._env.random.uniform(0.9, 1.0)
                 while (wait_s := due_s - self._env.age_s(deadline.renewed_at)) > 0.001:
                     await self._side.overslept.wait(wait_s)
-                renewed_at, failures = deadline.renewed_at, 0
-                while deadline.renewed_at == renewed_at and not deadline.has_ended:
-                    tries = [task for task in tries if not task.done()]
-                    tries.append(asyncio.create_task(self._try()))
-                    is_answered, _ = await asyncio.wait(tries[-1:], timeout=timing.overtake_s)
-                    if is_answered and deadline.renewed_at == renewed_at:
-                        failures += 1
-                        await asyncio.sleep(backoff_s(self._env, failures, longest_s=timing.longest_retry_s))
+                with self._side.hurrying():
+                    await self._renew()
         finally:
-            for task in tries:
+            for task in self._tries:
                 task.cancel()
+
+    async def _renew(self) -> None:
+        deadline, timing = self.deadline, self.timing
+        renewed_at, failures = deadline.renewed_at, 0
+        while deadline.renewed_at == renewed_at and not deadline.has_ended:
+            self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
+            if await self._is_answered(self._tries[-1]) and deadline.renewed_at == renewed_at:
+                failures += 1
+                await asyncio.sleep(backoff_s(self._env, failures, longest_s=timing.longest_retry_s))
+
+    async def _is_answered(self, task: asyncio.Task[None]) -> bool:
+        """False once it is worth overtaking. While this loop's own timers run late, more tries would only slow it."""
+        for _ in range(_MOST_WAITS):
+            began_at = self._env.now()
+            await asyncio.wait([task], timeout=self.timing.overtake_s)
+            if task.done() or self._env.now() - began_at < self.timing.overtake_s + _LATE_TIMER_S:
+                break
+        return task.done()
 
     async def _try(self) -> None:
         if self.deadline.has_ended:
