@@ -1,0 +1,106 @@
+"""An outage costs only the leases whose deadlines fall within it, and their jobs' holders get time to come back."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from lease_stage import TTL, checkout_of, open_names, sweep
+
+from bucketlog.errors import Error
+from bucketlog.leases.acquisition import claim
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def take_job(node, id="j", replaces=None):
+    return await node.run(claim(checkout_of(node), f"job/{id}", TTL, revoked=replaces))
+
+
+async def come_back(node, lease, delay_s=0):
+    """As a runner does. False if the grant was closed first."""
+    await lease.lost()
+    await asyncio.sleep(delay_s)
+    while await node.run(checkout_of(node).read(lease.grant.is_open, None)):
+        with suppress(Error):
+            return await take_job(node, lease.name.removeprefix("job/"), lease.grant)
+    return False
+
+
+async def start_watchers(world, count=3):
+    watchers = [await world.start(f"w{n}") for n in range(count)]
+    for node in watchers:
+        sweep(node)
+    return watchers
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("outage_s", [17, 21, 25])
+@virtual
+async def test_failing_writes_end_only_the_leases_that_were_due_and_every_holder_comes_back(outage_s, seed):
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        nodes, held = await start_watchers(world, 10), []
+        for n in range(40):
+            held.append((node := nodes[n % 10], await take_job(node, str(n))))
+        await asyncio.sleep(45)
+        world.bucket.inject("slow_down", "PUT")
+        await asyncio.sleep(1)
+        left_s = [lease.deadline.at - node.env.now() + 1 for node, lease in held]
+        returns = [asyncio.ensure_future(come_back(node, lease)) for node, lease in held]
+        await asyncio.sleep(outage_s - 1)
+        world.bucket.heal()
+        await asyncio.sleep(3 * TTL)
+        for (_, lease), due_s, coming_back in zip(held, left_s, returns, strict=True):
+            if lease.is_lost:
+                assert outage_s > 18 and due_s < outage_s + 1
+                assert coming_back.result()
+        assert len(await open_names(nodes[0])) == 40
+
+
+@pytest.mark.parametrize(("method", "prefix"), [(None, ""), ("PUT", ""), ("PUT", "leases/"), ("GET", "head")])
+@pytest.mark.parametrize("kind", ["slow_down", "hang"])
+@virtual
+async def test_watchers_that_shared_the_outage_wait_for_a_holder_and_not_for_ever(kind, method, prefix):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        a, dead = await world.start("a"), await world.start("dead")
+        watchers = await start_watchers(world)
+        lease, _ = await take_job(a), await take_job(dead, "dead")
+        await asyncio.sleep(20)
+        world.bucket.inject(kind, method, prefix)
+        dead.crash()
+        await asyncio.sleep(3 * TTL)
+        world.bucket.heal()
+        assert lease.is_lost
+        assert await come_back(a, lease, delay_s=12)
+        await asyncio.sleep(TTL + 5)
+        assert await open_names(watchers[0]) == ["job/j"]
+
+
+@virtual
+async def test_a_watcher_that_slept_with_the_holder_waits_for_it():
+    with World() as world:
+        a = await world.start("a")
+        (watcher,) = await start_watchers(world, 1)
+        lease = await take_job(a)
+        await asyncio.sleep(25)
+        for node in a, watcher:
+            node.pause()
+        await asyncio.sleep(3 * TTL)
+        for node in a, watcher:
+            node.resume()
+        assert await come_back(a, lease, delay_s=12)
+
+
+@pytest.mark.parametrize("failing", [0, 0.01])
+@pytest.mark.parametrize("held_for", [0, 10.2, 47])
+@pytest.mark.parametrize("end", ["crash", "pause", "cut off"])
+@virtual
+async def test_a_jobs_holder_that_alone_is_gone_is_replaced_within_the_ttl_and_five_seconds(end, held_for, failing):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        a, b = await world.start("a"), await world.start("b")
+        await start_watchers(world)
+        await take_job(a)
+        world.bucket.inject("slow_down", probability=failing)
+        await asyncio.sleep(held_for)
+        world.bucket.inject("outage", client="a") if end == "cut off" else getattr(a, end)()
+        await asyncio.sleep(TTL + 5)
+        assert await open_names(b) == []
