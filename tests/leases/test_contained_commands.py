@@ -44,6 +44,12 @@ def run_job(stage, argv, before=lambda: None, **options):
     return asyncio.run(run())
 
 
+def start_runner(stage, script, ttl=30):
+    (stage.folder / "bucketlog.toml").write_text(f"[jobs.steps]\ncommand = {json.dumps(['sh', '-c', script])}\n")
+    assert stage.start(BUCKETLOG, "job", "submit", "steps").wait() == 0
+    return stage.start(BUCKETLOG, "work", "--ttl", str(ttl))
+
+
 def write_program(stage, content, mode=0o755):
     (path := stage.folder / "program").write_bytes(content)
     path.chmod(mode)
@@ -146,8 +152,10 @@ def test_processes_that_left_the_group_are_warned_and_dead_before_a_takeover(sta
     assert all(stage.has(f"{name}.got") for name in ESCAPES)
 
 
-def test_a_command_dies_with_its_holder_and_watchdog(stage):
-    holder = stage.lock(f"echo $$ > top.pid; {ESCAPE_ALL} wait")
+@pytest.mark.parametrize("under", ["lock", "work"])
+def test_a_command_dies_with_its_holder_and_watchdog(stage, under):
+    script = f"echo $$ > top.pid; {ESCAPE_ALL} wait"
+    holder = stage.lock(script) if under == "lock" else start_runner(stage, script)
     stage.see_ticking(*ESCAPES)
     keeper = parent_of(stage.pid("top"))
     # Each process group that the keeper has noticed takes two descriptors that signal it.
@@ -155,6 +163,21 @@ def test_a_command_dies_with_its_holder_and_watchdog(stage):
     until(lambda: owned() >= len(ESCAPES))
     kill_everything_above(stage.pid("top"), holder)
     stage.see_dead("top", *ESCAPES)
+
+
+def test_no_step_of_a_paused_runners_job_acts_beside_the_next_attempt(stage):
+    first = f"{ESCAPE_ALL} wait"
+    runner = start_runner(stage, f"if [ $BUCKETLOG_JOB_ATTEMPT = 1 ]; then {first}; else sh tick next; fi", ttl=3)
+    stage.see_ticking(*ESCAPES)
+    runner.send_signal(signal.SIGSTOP)
+    stage.start(BUCKETLOG, "work", "--ttl", "3")
+    stage.see_ticking("next")
+    counts = [stage.ticks(name) for name in ESCAPES]
+    stage.see_ticking("next", "next", "next")
+    assert [stage.ticks(name) for name in ESCAPES] == counts
+    runner.send_signal(signal.SIGCONT)
+    stage.see_dead(*ESCAPES)
+    assert [stage.ticks(name) for name in ESCAPES] == counts
 
 
 def test_the_next_command_kills_what_no_keeper_saw_and_nothing_else(stage):

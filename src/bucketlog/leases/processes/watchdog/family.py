@@ -52,6 +52,9 @@ class Family:
         if self._is_still and all(map(_is_stopped, self._frozen)):
             self._signal_group(signal.SIGSTOP)
             return
+        if self._listing:  # `ps` is too slow to wait for, even to learn who was stopped before
+            self._stopped_before = set()
+            self._signal_group(signal.SIGSTOP)
         signalled: set[int] = set()
         while True:  # until none has forked behind our back
             members = self._members(with_nested=False)
@@ -81,6 +84,7 @@ class Family:
 
     def kill(self) -> bool:
         """False once there was nobody left to kill."""
+        self._signal_group(signal.SIGSTOP)  # finding the others takes time
         # Children come first: the kernel wakes a stopped group whose parent dies.
         killed = [member.send(signal.SIGKILL) for member in reversed(self._members())]
         self._signal_group(signal.SIGKILL)
