@@ -108,6 +108,24 @@ def test_a_system_without_proc_freezes_thaws_and_kills_what_left_the_group(stage
     assert [stage.ticks(name) for name in names] == counts
 
 
+def test_a_ps_that_fails_leaves_nothing_frozen(stage):
+    failing = """import subprocess; run = subprocess.run
+def failing(*words, **options):
+    if os.path.exists("fail"):
+        raise BlockingIOError
+    return run(*words, **options)
+subprocess.run = failing"""
+    holder = Holder(stage, f"{ESCAPES['timeout']} wait", preparation=f"{AS_ON_MACOS}\n{failing}")
+    stage.see_ticking("timeout")
+    holder.do("lose")
+    stage.see_frozen("timeout")
+    (stage.folder / "fail").touch()
+    holder.do("resume")
+    stage.see_ticking("timeout")
+    holder.do("end")
+    stage.see_dead("timeout")
+
+
 def test_a_job_that_ends_while_suspended_gives_its_status(stage):
     holder = Holder(stage, "echo $$ > top.pid; until [ -e go ]; do sleep 0.02; done; exit 9", ttl=3)
     top = stage.pid("top")

@@ -8,6 +8,7 @@ from .linux import WATCHDOG_NAME, Process
 
 _PS = ["/bin/ps", "-A", "-ww", *(f"-o{column}=" for column in ("pid", "ppid", "pgid", "state", "lstart", "args"))]
 _PS_TIMEOUT_S = 2.0
+_STALE_S = 60.0  # how long a listing may stand in when `ps` fails; later its ids might be others'
 _WATCHDOG_WORDS = b"from watchdog.server import serve"
 
 
@@ -19,11 +20,17 @@ class _Listed(Process):
 class Listing:
     def __init__(self) -> None:
         self._known: set[tuple[int, int]] = set()
+        self._listed: list[Process] = []
+        self._listed_at = 0.0
 
     def children(self, group: int | None) -> dict[int, list[Process]]:
         """By parent. An orphan counts as ours if it was seen before, or is in that group or in our session."""
         keeper = os.getpid()
-        listed = [each for each in _list() if each.group != keeper]  # which has only the keeper and `ps`
+        now = time.clock_gettime(time.CLOCK_MONOTONIC)
+        if listed := [each for each in _list() if each.group != keeper]:  # which has only the keeper and `ps`
+            self._listed, self._listed_at = listed, now
+        elif now < self._listed_at + _STALE_S:
+            listed = self._listed
         family: dict[int, Process] = {}
         found = [each for each in listed if each[:2] in self._known or each.group == group or _is_in(keeper, each)]
         while found:
