@@ -79,16 +79,7 @@ ended. The late ones renewed after the last listing that worked, so their wait b
 
 ## Killing a command when its parent cannot
 
-A stopped parent runs no timers, and `PR_SET_PDEATHSIG` covers only death and only the direct child. So one watchdog
-process serves all of a runner's commands: a Python script without site packages, in its own session, fed deadlines
-through a pipe whose closing tells it that the parent died. It takes 10 MB resident (4 MB proportional).
-
-A parent stopped between starting a command and telling the watchdog would leave it unwatched. So the command starts as
-a shell that waits on a pipe, and replaces itself once the watchdog has been told. Running `/bin/true` this way takes
-2.9 ms, against 0.9 ms bare (medians of 300, on a busy machine).
-
-A command that got SIGTERM may exit 0, and the renewal may then succeed after all. The parent therefore counts the lease
-as lost whenever the time of SIGTERM passed before it had written the extension.
+That has [an entry of its own](containing-processes.md).
 
 ## Do the tests hold the rules?
 

@@ -1,0 +1,122 @@
+# Containing and freezing a command's processes
+
+The bucket fences a job's writes, but only its own machine can stop its other effects. The rules are in
+[docs/leases.md](../docs/leases.md#commands-under-a-lease), and [why jobs are frozen](jobs-through-an-outage.md) has its
+own entry. This is about how to hold on to every process of a job, without privileges, when the runner may be stopped
+or dead.
+
+Figures are from one 32-core Linux virtual machine that was busy with other work, at load averages of 40 to 270. They
+come from throwaway scripts around `run_child` and the fixtures of `tests/leases/test_frozen_commands.py`.
+
+## What 0.1.0 did, and how it failed
+
+A stopped parent runs no timers, so one watchdog process served all of a runner's commands. It was fed deadlines through
+a pipe, whose closing told it that the parent had died, and it signalled each command's process group.
+
+- A group is easy to leave by accident. coreutils `timeout` makes its own, and one such step acted 107 times beside the
+  job's next attempt.
+- With runner and watchdog both killed, nothing ended the job.
+- The command started as a shell that waited on a pipe, so a missing program gave 127, just like a job's own failure.
+  One runner without the script failed 27 of 30 jobs.
+- The parent waited with `os.waitid`, which Python on macOS lacks before 3.13.
+
+## Options
+
+Only the last two were built. The others were judged from their documentation.
+
+| Option | Holds | Why not |
+|---|---|---|
+| A cgroup for each job | Everything, and it has a freezer | It needs a delegated, writable cgroup v2 tree, which cron, most containers and macOS do not give. The other way would still be needed, and would be the less tested. |
+| A PID namespace | Everything, and it dies with its first process | Unprivileged, it needs a user namespace, which container runtimes and some distributions forbid. The job would see other ids, and setuid programs would fail. |
+| `ptrace` | Everything | It shuts out debuggers, and slows every signal. |
+| `PR_SET_PDEATHSIG` | The direct child, on death only | It covers neither grandchildren nor a stopped parent. |
+| The runner as a subreaper | Every descendant | An orphan does not say which job it came from, and a library must not reap its host program's children. |
+| A process group (0.1.0) | What stays in it | See above. |
+| A subreaper for each command (chosen) | Every descendant | It costs a process, and reads of `/proc`. |
+
+The watchdog now forks a *keeper* for each command, which is far cheaper than starting Python. Whatever the command
+starts stays among the keeper's descendants, and the keeper reports the exit status only when none is left.
+
+| | About 500 processes on the machine | About 2,450 |
+|---|---|---|
+| Running `/bin/true`, median of 300: bare | 1.5 ms | 1.7 ms |
+| Under 0.1.0 | 4.1 ms | 4.0 ms |
+| Under a keeper | 12.3 ms | 20.5 ms |
+| An idle keeper's share of a core, over 20 s | 0.3% | 1.1% |
+| Its memory, proportional | 4.0 MB | 5.2 MB |
+
+The cost grows with the machine's processes, since the keeper lists `/proc`. It remembers which are strangers and never
+reads those again. Against a median job of three minutes, that was not worth a second method such as
+`/proc/PID/task/TID/children`, which not every kernel has and which can skip a child while another exits.
+
+## Starting
+
+A holder that is stopped just after starting a command must not leave it unwatched. So the keeper forks a process that
+waits, and lets it become the command only once it has a deadline with time left. A failed `exec` comes back through a
+pipe that a successful one closes, which tells "could not start" from a command's own 126 or 127. `#!/usr/bin/env NAME`
+needs a look of its own, because `env` does start.
+
+A command that got SIGTERM may exit 0, and the renewal may then succeed after all. So once a keeper has reached the time
+of SIGTERM, it says so and takes no later deadline, and the lease counts as lost.
+
+## Freezing
+
+SIGSTOP cannot be caught, but it reaches one process or group at a time, and the order matters.
+
+- The keeper looks again until a pass stops nobody new, since a process can fork between the look and the signal.
+- Parents are stopped first, or a shell would see its child stop and go on without it.
+- Children are killed first, because the kernel sends SIGHUP and SIGCONT to a stopped group whose parent dies.
+- Anyone can send SIGCONT, so the keeper checks every 50 ms. A process that someone else had stopped stays so at a thaw.
+- What lies under a nested `lock` is left to that lock's keeper. Otherwise a thaw would wake a command whose own lease
+  had gone to another holder meanwhile.
+
+The freeze begins 0.1 s before the deadline, which is itself 0.25 s or more before the TTL ends. Four loops that kept
+starting steps under `timeout` were frozen 25 times in each of three runs, among about 2,500 processes. The last step
+acted a median of 17 to 36 ms after the order was given, and at worst 147 ms after.
+
+*What failed:* deadlines first went to the keeper from the holder's event loop. A blocked loop would then freeze a job whose
+lease was being renewed perfectly well. Each command's deadlines now have a thread.
+
+## When the keeper is killed too
+
+Then only the kernel is left to act. Closing one end of a pipe signals the owner of the other, and Linux lets both the
+owner and the signal be chosen. So the keeper holds a pipe for each process group, with SIGKILL as its signal.
+
+It can do that only for groups that it has seen, and it looks once a second, or more often while the command is young.
+Holder, watchdog and keeper were killed together at set times after a new `timeout` step began:
+
+| The step's age | Survived |
+|---|---|
+| Just started | 4 of 4 |
+| 0.5 s | 2 of 4 |
+| 1.2 s | 0 of 4 |
+
+Looking more often would shrink that window in proportion to its cost, and never close it. Instead each command's
+processes inherit a mark in their environment, and its keeper holds a lock on a file of that name. The checkout's next
+command finds the file unlocked and kills what bears the mark, which removed all six survivors. Until then a survivor's
+writes are refused, but its other effects are not. Under systemd the unit's cgroup ends it at once.
+
+## Without /proc
+
+macOS has no subreaper, no `/proc` and no choice of that signal. The first version signalled only the process group
+there, which left the fault with `timeout` in place. `libproc` would be fast, but on Linux it could be tested only
+against our own idea of its structures. `ps` takes the same options on both systems, so the real one serves as a
+stand-in. An orphan counts as the command's if it was seen before, or is in its group or session.
+
+*Wrong guess:* that `ps` could simply replace the reading of `/proc`. Among 2,400 processes, steps acted a median of
+312 ms after the order to freeze, and up to 693 ms, which is more than the margin of a 3 s TTL. The command's own group
+is now stopped before `ps` runs. Steps outside it still wait for `ps`: at worst 258 ms in a run that ended among 490
+processes, and 671 ms among 2,700. The default TTL leaves 1.3 s. A further fault lay in the thaw:
+when `ps` failed, those steps stayed frozen for good. The last listing now stands in.
+
+## Whose clock a deadline is on
+
+Deadlines pass between processes as seconds since boot, labelled with the boot id. Two time namespaces share that id but
+not the clock, so one that was ahead took a live lease at once. The label now includes the namespace's offset. An offset
+of zero adds nothing, so that 0.1.0 reads the same label.
+
+`ProcSubset=pid` hides the boot id. Two names for one boot only cost requests, while one name for two boots is unsafe.
+So the stand-in is random, and is shared only through a mounted `/dev/shm`, which no boot outlives.
+
+Some virtual machines stop the boot clock while their host sleeps. A deadline therefore also carries the wall clock's
+distance from the boot clock, and keeper and children bring it forward by however much that distance has grown.
