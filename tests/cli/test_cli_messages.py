@@ -45,6 +45,12 @@ def test_the_system_log_has_no_packed_keys(cli):
     assert cli("log").out == ""
 
 
+@pytest.mark.parametrize("flaw", ["NaN", "// one", "'text'"])
+def test_bad_json_is_shown_by_its_line(cli, flaw):
+    message = cli.error("txn", stdin=f'{{\n"put": {{"é":\n{flaw}\n}}}}', code=2)["message"]
+    assert f"in line 3, at {flaw!r}" in message
+
+
 def test_an_authors_name_has_a_limit(cli, nowhere, store, url):
     too_long = {"BUCKETLOG_AUTHOR": "é" * 257}
     assert "BUCKETLOG_AUTHOR" in cli("put", "a", "1", env=too_long, code=2).err

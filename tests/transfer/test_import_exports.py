@@ -137,6 +137,8 @@ def test_an_encoding_is_named_and_never_guessed(encoding, name, tuning):
         (b'id,j\na,"{""n"":1,""n"":2}"', {"key": "id", "types": {"j": "json"}}, "Line 2: .*no field repeated"),
         (b"id\na\n\x81\n", {"key": "id", "encoding": "cp1252"}, "Line 3: This is not cp1252"),
         ("id\na\nb".encode("utf-16")[:-1], {"key": "id", "encoding": "utf-16"}, "Line 3: This is not utf-16"),
+        (b"id,size\n,cm\na,1", {"key": "id"}, "Line 2: .*nothing in 'id'"),
+        (b"Report\nid,size\na,1", {"key": "id"}, "Line 1: .*only 'Report'.*lines above the header"),
         (b"id\n", {"key": "id", "encoding": "hex"}, "no encoding 'hex'"),
         (b"id\n", {"key": "id", "quoting": "single"}, "no quoting 'single'"),
         (b"id\n", {"key": "id", "duplicates": "first"}, "Choose refuse or last"),

@@ -71,14 +71,25 @@ def require_value_limits(value: object, encoded: bytes, of: str) -> bytes:
 
 
 def parse_json(text: str | bytes, what: str) -> Any:
+    data = text.encode() if isinstance(text, str) else text
     try:
-        return decode_input(text.encode() if isinstance(text, str) else text)
+        return decode_input(data)
     except RepeatedField as error:
         raise InvalidInput(f"{what} repeats a field: {error.name[:80]!r}. Give each once in its object.") from None
     except RecursionError:
         raise _too_deep(what) from None
     except ValueError as error:
-        raise InvalidInput(f"{what} is not JSON: {error}.") from None
+        raise InvalidInput(f"{what} is not JSON: {_located(error, data)}.") from None
+
+
+def _located(error: ValueError, data: bytes) -> str:
+    """People count lines, and the parser counts bytes."""
+    reason, _, byte = str(error).removeprefix("JSON is malformed: ").removesuffix(")").partition(" (byte ")
+    if not byte.isdecimal():
+        return str(error)
+    line = data.count(b"\n", 0, at := int(byte)) + 1
+    excerpt = data[at : at + 30].partition(b"\n")[0].decode(errors="ignore")
+    return f"{reason} in line {line}" + (f", at {excerpt!r}" if excerpt else "")
 
 
 def build_request(

@@ -53,6 +53,8 @@ class _Header(Struct, frozen=True):
         found = ", ".join([repr(column[:40]) for column in self.columns()][:20])
         if "\0" in self.cells[0]:
             found += ". That looks like UTF-16: pass --encoding utf-16-le or utf-16-be"
+        else:
+            found += ". Check the name, and remove any lines above the header"
         raise BadLine(self.line, f"The first row must be a header with the column {name!r}, but it has only {found}")
 
 
@@ -74,7 +76,8 @@ class CsvRows(Struct, frozen=True, tag=True):
         for line, _, cells in rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
-                key = row.get(self.key, "")
+                if not (key := row.get(self.key)):
+                    raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
                 keys.append(prefixed_key(self.prefix, key))
                 for column, type in self.types.items():
                     row[column] = convert_cell(row.get(column, "").strip(), column, type)
