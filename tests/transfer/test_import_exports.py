@@ -93,6 +93,13 @@ def test_plain_documents_take_their_key_from_a_field(key, documents, keys, tunin
     assert imported(data, tuning, key=key, prefix="p/") == dict(zip([f"p/{k}" for k in keys], documents, strict=True))
 
 
+@pytest.mark.parametrize("odd", ["-0E0", "[1, -0E0, 2]", '"a,-0E0,b"'])
+def test_no_value_is_cut_where_a_batch_is_joined(odd, tuning):
+    values = [odd, odd, "[1, 2]", odd]
+    data = "".join(f'{{"key": "{n}", "value": {value}}}\n' for n, value in enumerate(values))
+    assert list(imported(data.encode(), tuning).values()) == list(map(json.loads, values))
+
+
 def test_a_prefix_goes_before_every_key(tuning):
     assert imported(b'{"key": "a", "value": 1}', tuning, prefix="p/") == {"p/a": 1}
     assert imported(b"id\na", tuning, key="id", prefix="p/") == {"p/a": {"id": "a"}}

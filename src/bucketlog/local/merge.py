@@ -73,6 +73,11 @@ class _Source:
 
 def merge(streams: Iterable[Stream], reverse: bool = False) -> Stream:
     """Where streams share a key, the later stream wins. Deletions are kept."""
+    yield from map(overlay, in_step(streams, reverse))
+
+
+def in_step(streams: Iterable[Stream], reverse: bool = False) -> Iterator[list[Changes]]:
+    """What each stream has in one range of keys after another, in the order of the streams."""
     sources = [_Source(stream, reverse) for stream in streams]
     while sources := [source for source in sources if source.refill()]:
         if reverse:
@@ -80,16 +85,16 @@ def merge(streams: Iterable[Stream], reverse: bool = False) -> Stream:
         else:
             bound = min(source.held.keys[-1] for source in sources)
         pieces = [source.take_through(bound) for source in sources]
-        yield _overlay([piece for piece in pieces if piece.keys])
+        yield [piece for piece in pieces if piece.keys]
 
 
-def _overlay(pieces: list[Changes]) -> Changes:
+def overlay(pieces: list[Changes]) -> Changes:
     oldest, *newer = pieces
     if not newer:
         return oldest
     if len(oldest.keys) < _SPLICE_RATIO * sum(len(piece.keys) for piece in newer):
         return newest_by_key(concatenate(pieces))
-    changes = _overlay(newer)
+    changes = overlay(newer)
     keys, values, versions = oldest.keys, oldest.values, oldest.versions
     for key, value, version in zip(changes.keys, changes.values, changes.versions, strict=True):
         at = bisect_left(keys, key)

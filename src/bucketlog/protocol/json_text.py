@@ -4,6 +4,7 @@ Each function takes the libraries' fast path, checks that it lost nothing, and o
 """
 
 import json
+import re
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
@@ -14,6 +15,7 @@ import msgspec
 
 from bucketlog.protocol.numbers import ExactFloat, decode_exactly, read_fraction
 
+_ESCAPED_COLON = re.compile(rb"\\u003[aA]")
 _MAX_RECODED_BYTES = 8 << 20  # msgspec's encoder crashes the process if it runs out of memory
 
 _to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
@@ -91,7 +93,7 @@ def _name_of(key: object) -> str:
 
 def _require_every_field(text: bytes, decoded: object) -> None:
     """A parser keeps the last of a repeated field. Each field has a colon, so a lost one shows in their count."""
-    can_count = len(text) <= _MAX_RECODED_BYTES and b"\\u003a" not in text and b"\\u003A" not in text
+    can_count = len(text) <= _MAX_RECODED_BYTES and not (b"\\" in text and _ESCAPED_COLON.search(text))
     if not can_count or encode_decoded(decoded).count(b":") != text.count(b":"):
         json.loads(text, object_pairs_hook=lambda fields: _require_distinct(name for name, _ in fields), parse_int=str)
 

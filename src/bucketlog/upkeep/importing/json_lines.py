@@ -1,7 +1,7 @@
 """Parses JSON Lines. A value keeps its own spelling of numbers and text, less the spaces."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, Final
 
 from msgspec import Raw, Struct, json
@@ -21,6 +21,7 @@ from bucketlog.upkeep.importing.source import BadLine, Chunk, text_of
 Pairs = tuple[list[bytes], list[bytes]]  # keys and values
 
 _BATCH_BYTES: Final = 64 << 10
+_SEAM: Final = b",-0E0,"  # valid between two values, and seldom found inside one
 _MONGO_IDS: Final = "$oid", "$uuid", "$numberLong", "$numberInt"  # how mongoexport wraps one
 
 
@@ -48,15 +49,15 @@ class JsonLines(Struct, frozen=True, tag=True):
     def _pairs(self, lines: list[bytes]) -> tuple[list[str], list[bytes]]:
         if self.key is None:
             records = list(map(_decode_line, lines))
-            return [record.key for record in records], [json.format(record.value, indent=-1) for record in records]
+            return [record.key for record in records], _compact([record.value for record in records])
         keys = [_key_in(document, self.key) for document in map(_decode_document, lines)]
-        return keys, [json.format(line, indent=-1) for line in lines]
+        return keys, _compact(lines)
 
     def _all_at_once(self, lines: list[bytes]) -> Pairs | None:
         """None unless every line is plainly good."""
         try:
             names, values = self._pairs(lines)
-            keys = [(self.prefix + name).encode() for name in names]
+            keys = list(map(str.encode, map(self.prefix.__add__, names) if self.prefix else names))
             check_input(b"[" + b",".join(lines) + b"]")  # nothing may be stored that a read could not decode whole
         except (ValueError, RecursionError):
             return None
@@ -87,6 +88,13 @@ class JsonLines(Struct, frozen=True, tag=True):
                 excerpt = f"{text[:60]!r}{'...' * (len(text) > 60)}"
                 raise BadLine(number, f"{error}, in {excerpt}. {_advice(text, self.key)}") from None
         return keys, values
+
+
+def _compact(values: Sequence[Any]) -> list[bytes]:
+    """Each without its spaces. One call for all of them is several times faster than one for each."""
+    joined = json.format(b"[" + _SEAM.join(values) + b"]", indent=-1)
+    pieces = joined[1:-1].split(_SEAM)
+    return pieces if len(pieces) == len(values) else [json.format(value, indent=-1) for value in values]
 
 
 def prefixed_key(prefix: str, key: str) -> bytes:

@@ -1,13 +1,14 @@
 """An import's jobs: sorting one chunk into a run, merging runs, and counting the keys that runs share."""
 
 import threading
-from collections.abc import Iterable
-from itertools import pairwise
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import chain, count, pairwise
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.local.merge import Stream, merge
+from bucketlog.local.merge import Stream, in_step, overlay
 from bucketlog.local.shelf import Shelf
 from bucketlog.local.stopping import raise_if_stopped, until
 from bucketlog.local.table import Table
@@ -27,13 +28,10 @@ class Repeats(Struct):
     count: int = 0
     example: bytes = b""
 
-    def note(self, keys: list[bytes], seen: set[bytes]) -> None:
-        """Adds the keys to `seen`."""
-        if not self.example and (shared := seen.intersection(keys)):
-            self.example = min(shared)
-        before = len(seen)
-        seen.update(keys)
-        self.count += len(keys) - (len(seen) - before)
+    def note(self, keys: list[bytes]) -> None:
+        self.count += len(keys) - len(set(keys))
+        if self.count and not self.example:
+            [(self.example, _)] = Counter(keys).most_common(1)
 
     @classmethod
     def in_all(cls, each: Iterable["Repeats"]) -> "Repeats":
@@ -60,23 +58,24 @@ class Sort(Struct, tag=True):
         return len(self.chunk.data) + (names_bytes and names_bytes * self.chunk.data.count(b"\n"))
 
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
-        records: dict[bytes, bytes | None] = {}
-        every_key: list[bytes] = []
+        keys: list[bytes] = []
+        values: list[bytes] = []
         size = largest = 0
-        for keys, values in self.layout.parse(self.chunk):
+        for more_keys, more_values in self.layout.parse(self.chunk):
             raise_if_stopped(stop)
-            records.update(zip(keys, values, strict=True))
-            every_key += keys
-            size += sum(map(len, keys)) + sum(map(len, values))
-            largest = max(largest, max(map(len, values), default=0))
-        ordered = sorted(records)
-        slices = (ordered[at : at + _BATCH_RECORDS] for at in range(0, len(ordered), _BATCH_RECORDS))
-        batches = (Changes(keys, list(map(records.__getitem__, keys)), [0] * len(keys)) for keys in slices)
+            keys += more_keys
+            values += more_values
+            size += sum(map(len, more_keys)) + sum(sizes := list(map(len, more_values)))
+            largest = max(largest, max(sizes, default=0))
+        repeats = Repeats()
+        repeats.note(keys)
+        places = dict(zip(keys, count())).values() if repeats.count else range(len(keys))
+        # Python compares text much faster than bytes, and UTF-8 keeps its order.
+        order = sorted(places, key=list(map(bytes.decode, keys)).__getitem__)
+        slices = (order[at : at + _BATCH_RECORDS] for at in range(0, len(order), _BATCH_RECORDS))
+        batches = (Changes([keys[n] for n in part], [values[n] for n in part], [0] * len(part)) for part in slices)
         table = write_run(shelf, until(stop, batches))
-        repeats = Repeats(len(every_key) - len(records))
-        if repeats.count:
-            repeats.example = next(key for key in every_key if records.pop(key, None) is None)
-        return Run(table.ref if table else None, len(every_key), size, largest, repeats)
+        return Run(table.ref if table else None, len(keys), size, largest, repeats)
 
 
 class Merge(Struct, tag=True):
@@ -89,9 +88,9 @@ class Merge(Struct, tag=True):
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
         streams = [table.stream(b"", END) for table in tables_of(shelf, self.runs)]
         repeats = Repeats.in_all(run.repeats for run in self.runs)
-        table = write_run(shelf, until(stop, _merged(streams, repeats)))
-        count, largest = sum(run.records_read for run in self.runs), max(run.largest_value for run in self.runs)
-        return Run(table.ref if table else None, count, self.size, largest, repeats)
+        table = write_run(shelf, map(overlay, _watched(streams, repeats, stop)))
+        read, largest = sum(run.records_read for run in self.runs), max(run.largest_value for run in self.runs)
+        return Run(table.ref if table else None, read, self.size, largest, repeats)
 
 
 class Tally(Struct, tag=True):
@@ -104,7 +103,7 @@ class Tally(Struct, tag=True):
 
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
         streams, repeats = [table.stream(self.start, self.end) for table in tables_of(shelf, self.runs)], Repeats()
-        for _ in until(stop, _merged(streams, repeats)):
+        for _ in _watched(streams, repeats, stop):
             pass
         return Run(None, 0, 0, 0, repeats)
 
@@ -123,18 +122,11 @@ def tallies(shelf: Shelf, runs: list[Run], most: int) -> list[Tally]:
     return [Tally(runs, start, end, Merge(runs).size // (len(bounds) - 1)) for start, end in pairwise(bounds)]
 
 
-def _merged(streams: list[Stream], repeats: Repeats) -> Stream:
-    """A merge gives out a key only once every stream has reached it, so its repeats are all held at one time."""
-    held: set[bytes] = set()
-
-    def watched(stream: Stream) -> Stream:
-        for batch in stream:
-            repeats.note(batch.keys, held)
-            yield batch
-
-    for batch in merge(map(watched, streams)):
-        held.difference_update(batch.keys)
-        yield batch
+def _watched(streams: list[Stream], repeats: Repeats, stop: threading.Event) -> Iterator[list[Changes]]:
+    for pieces in in_step(streams):
+        raise_if_stopped(stop)
+        repeats.note(list(chain.from_iterable(piece.keys for piece in pieces)))
+        yield pieces
 
 
 def refs_of(runs: list[Run]) -> list[PartRef]:
