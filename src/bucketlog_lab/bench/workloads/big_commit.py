@@ -46,12 +46,10 @@ async def prepare(actor: Actor) -> None:
 
 
 async def write_big(actor: Actor, label: str) -> None:
-    """Then it says so in a small commit, since the big one may have been refused."""
     if actor.options["by"] == "del-prefix":
         await commands.delete_prefix(actor, prefix(actor, label), label)
     else:
         await put_many(actor, label)
-    await actor.save({actor.key(0): label})
 
 
 async def write_small(actor: Actor) -> None:
@@ -84,22 +82,25 @@ async def put_many(actor: Actor, label: str) -> None:
 async def act(actor: Actor) -> None:
     if actor.index == 0:
         await write_big(actor, "alone")
+        await asyncio.sleep(actor.options["seconds"])  # or the others' usual wait would include their applying it
+        await actor.save({actor.key(0): "begin"})
         await asyncio.sleep(actor.options["seconds"])
         await write_big(actor, "big")
+        await actor.save({actor.key(0): "stop"})
         return
 
-    async def last_ended() -> object:
+    async def signal() -> object:
         try:
             return (await actor.db.get(actor.key(0))).value
         except Unavailable:
             return None
 
-    while not await last_ended():
+    while not await signal():
         await asyncio.sleep(LOOK_S)
     async with asyncio.TaskGroup() as tasks:
         rate = actor.options["rate"] / actor.options["writers"]
         due = actor.now() + actor.random.expovariate(rate)
-        while await last_ended() != "big":
+        while await signal() != "stop":
             if actor.now() >= due:
                 tasks.create_task(write_small(actor))
                 due += actor.random.expovariate(rate)

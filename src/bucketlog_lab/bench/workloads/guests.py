@@ -21,7 +21,7 @@ STALL_S, RUN_S = 0.15, 0.01  # a slow guest's loop is blocked, and free, in turn
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=40, writers=8)
-    parser.add_argument("--gap-s", type=float, default=0.0, help="a near writer's mean rest (%(default)s)")
+    parser.add_argument("--gap-s", type=float, default=3.0, help="a near writer's mean rest (%(default)s)")
     parser.add_argument("--kind", choices=["far", "slow", "exiting"], default="far", help="of guest (%(default)s)")
     parser.add_argument("--guests", type=count, default=3, help="processes (%(default)s)")
     parser.add_argument("--guest-gap-s", type=float, default=1.0, help="a guest's mean rest (%(default)s)")
