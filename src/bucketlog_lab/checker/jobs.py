@@ -14,7 +14,7 @@ class Jobs:
 
     def __init__(self, history: History) -> None:
         self.starts: dict[str, list[Started]] = defaultdict(list)
-        for started in history.all(Started):
+        for started in sorted(history.all(Started), key=lambda each: each.generation):  # a frozen one may be overtaken
             if started.job and not history.is_lost(started.generation):
                 self.starts[started.job].append(started)
         self.results: dict[str, list[int]] = defaultdict(list)
@@ -127,7 +127,8 @@ def _check_causes(history: History, jobs: Jobs) -> None:
     for job, starts in jobs.starts.items():
         for first, second in pairwise(starts):
             was_retried = jobs.had_ended(job, first.generation, second.generation)
-            if not was_retried and not was_troubled(first.process, first.at, second.at):
+            claimed_at = min(first.at, history.log.get(first.generation, first).at)
+            if not was_retried and not was_troubled(first.process, claimed_at, second.at):
                 history.fail("needless start", f"{second}, though nothing had befallen the runner of {first}")
     for job, loss in jobs.entering("lost"):
         grant = max((each for each in jobs.grants[job] if each.commit < loss.commit), key=_commit, default=None)
