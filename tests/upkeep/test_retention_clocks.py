@@ -39,6 +39,18 @@ async def test_a_spell_of_wrong_dates_drops_no_history(error_s, seconds):
         assert oldest_commit(world) == 0
 
 
+@virtual
+async def test_a_machine_that_is_minutes_behind_does_not_let_an_old_date_into_the_log():
+    with World(tuning=ON_REQUEST) as world:
+        sound = await world.start("sound", follow=False)
+        await make_history(sound.db)
+        world.machine("behind").clock.wall_error_s, world.bucket.clock_error_s = -600, -MONTH_S
+        await make_history((await world.start("behind", follow=False)).db)
+        world.bucket.clock_error_s = 0
+        await sound.db.gc()
+        assert oldest_commit(world) == 0
+
+
 @pytest.mark.parametrize(("machine_s", "bucket_s"), [(0, MONTH_S), (MONTH_S, 0), (-MONTH_S, MONTH_S)])
 @virtual
 async def test_gc_under_a_wrong_date_drops_no_history(machine_s, bucket_s):

@@ -95,8 +95,9 @@ class Timekeeper:
         return min(times), max(times)
 
     def credible(self, stored_time: float) -> float:
-        """A time from the past, as the log gives it; or the present, if a wrong clock must have written it."""
-        return self.time() if stored_time > self.proven_bounds()[1] + MARGIN_S else stored_time
+        """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""
+        latest = self.proven_bounds()[1]
+        return latest if stored_time > latest + MARGIN_S else stored_time
 
     def _candidates(self) -> list[float]:
         if self.is_settled:
