@@ -45,7 +45,9 @@ def wrong_machine_date(storm: Storm) -> None:
 
 def clock_jump(storm: Storm) -> None:
     machine = storm.member().machine
-    machine.clock.wall_error_s = storm.rng.choice((-86400, -3600, -20, 20, 3600, 30 * 86400))
+    # If the bucket too were a month ahead, nothing could show that the month had not passed.
+    most_s = 86400 if "wrong date" in storm.plan.mischief else 30 * 86400
+    machine.clock.wall_error_s = storm.rng.choice((-86400, -3600, -20, 20, 3600, most_s))
     machine.clock.jump(seconds := storm.rng.choice((0, 0, 10, 1000)))
     storm.stage.note_trouble_on(machine)
     if seconds:
