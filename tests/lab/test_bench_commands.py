@@ -153,4 +153,5 @@ def test_an_interrupted_run_leaves_nothing(ending, tmp_path):
 
 def test_the_demo_passes():
     run = figures("demo", "--checkouts", 5, "--records", 2000)
-    assert run["passed"] and run["jobs_done"] == run["jobs"] == 16 and run["starts"] >= 18
+    assert run["passed"] and run["jobs_done"] == run["jobs"] == 16
+    assert run["starts"] in (17, 18)  # the killed runner's job starts again, and the paused one's only if it was taken
