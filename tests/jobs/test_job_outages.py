@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 from job_world import outcomes, start_runner, until
+from upkeep.upkeep_helpers import recover
 
 from bucketlog import JobDefinition, LeaseLost
 from bucketlog.tuning import Tuning
@@ -252,3 +253,49 @@ async def test_what_a_callable_raised_stays_with_its_runner_and_goes_with_the_jo
         assert (len(world.bucket.keys("output/")), len(list(kept.iterdir()))) == (1, 2)
         await asyncio.sleep(300)
         assert (world.bucket.keys("output/"), list(kept.iterdir())) == ([], [])
+
+
+async def until_state(db, state):
+    async with asyncio.timeout(120):
+        while (await db.jobs.show("one")).state != state:
+            await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("rival", ["is still at it", "has lost it too"])
+@virtual
+async def test_a_runner_does_not_take_anothers_attempt_for_its_own(world, steps, rival):
+    db, _ = await one_running_job(world, steps, count=200, attempts=2)
+    cut = world.bucket.inject("outage", client="holder")
+    other = await start_runner(world, "rival", steps.definition(attempts=2), ttl=TTL)
+    await until(lambda: steps.times(2))
+    if rival == "has lost it too":
+        other.crash()
+        await start_runner(world, "watcher", {"other": Steps().run})
+        await until_state(db, "lost")
+    before = await db.jobs.show("one")
+    world.bucket.heal(cut)
+    await asyncio.sleep(20)
+    assert await db.jobs.show("one") == before
+    assert steps.times(1)[-1] < true_time() - 10
+
+
+@virtual
+async def test_a_retry_starts_anew_and_does_not_wake_the_lost_attempt(world, steps):
+    db, _ = await one_running_job(world, steps, count=100, attempts=1)
+    cut = await cut_off_until_noticed(world, db)
+    await db.jobs.retry("one")
+    world.bucket.heal(cut)
+    assert outcomes(await db.jobs.wait("one", timeout=200)) == ["lost", "done"]
+
+
+@virtual
+async def test_no_attempt_goes_on_across_a_recovery(steps):
+    with World(tuning=Tuning(max_ttl_s=TTL)) as world:
+        db, holder = await one_running_job(world, steps, count=100, attempts=1)
+        keeper = await world.start("keeper", follow=False)
+        await keeper.db.close()
+        del world.bucket.objects["head"]
+        await recover(keeper)
+        await asyncio.sleep(150)
+        assert not holder.working.done()
+        assert outcomes(await db.jobs.show("one")) == ["lost"]

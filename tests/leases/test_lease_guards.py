@@ -1,0 +1,166 @@
+"""Each guard of leases, met in a state where it alone keeps two holders apart."""
+
+import asyncio
+
+import pytest
+from lease_stage import TTL, checkout_of, open_names, sweep, take
+
+from bucketlog import LeaseLost, Unavailable
+from bucketlog.bucket.interface import CREATE, Hint, Unknown
+from bucketlog.leases import grants
+from bucketlog.leases.acquisition import claim
+from bucketlog.leases.heartbeats import Damaged, Heartbeat
+from bucketlog.leases.observations import Observations
+from bucketlog.leases.settling import commit_and_settle
+from bucketlog.leases.takeover import Finding, revoke
+from bucketlog.leases.tenure import Tenure
+from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import version_of
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+# The holder
+
+
+@virtual
+async def test_a_holder_stops_as_soon_as_the_log_shows_its_grant_closed():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        await checkout_of(b).commit(grants.closing(lease.grant))
+        await a.db.sync()
+        await asyncio.sleep(1.5)
+        assert lease.is_lost
+
+
+@virtual
+async def test_a_lease_that_ran_out_for_want_of_head_stays_lost():
+    with World() as world:
+        a = await world.start("a")
+        lease = await take(a)
+        world.bucket.inject("outage", "GET", "head")
+        while lease.deadline.left_s > 0:
+            await asyncio.sleep(lease.deadline.left_s)
+        at = lease.deadline.at
+        lease.deadline.note_open(a.env.moment())
+        assert lease.is_lost and lease.deadline.at == at
+
+
+@pytest.mark.parametrize("late_by", [TTL - 2.5, TTL + 1])
+@virtual
+async def test_a_grant_that_is_heard_of_too_late_is_closed_unused(late_by):
+    with World() as world:
+        a, b = await world.start("a", timeout=100), await world.start("b")
+        world.bucket.inject("outage", prefix="leases/")
+        world.bucket.inject("drip_body", "PUT", "head", seconds=late_by, count=1)
+        with pytest.raises(Unavailable, match="too late"):
+            await a.run(claim(checkout_of(a), "lock/x", TTL))
+        assert await open_names(b) == []
+
+
+@virtual
+async def test_an_interrupted_contender_gives_back_no_grant_but_its_own():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        claiming = a.spawn(claim(checkout_of(a), "lock/x", TTL))
+        await swap.reached()
+        await take(b)
+        swap.release()
+        claiming.cancel()
+        await asyncio.wait([claiming])
+        assert await open_names(b) == ["lock/x"]
+
+
+@virtual
+async def test_a_commit_that_was_settled_by_cancelling_it_is_not_taken_for_saved():
+    with World() as world:
+        a = await world.start("a", timeout=5)
+        world.bucket.inject("hang", "PUT", "head")
+
+        def heal():
+            world.bucket.heal()
+            return True
+
+        with pytest.raises(Unavailable):
+            await commit_and_settle(checkout_of(a), build_request(put={"k": 1}), [], heal)
+        assert not (await a.db.get("k")).exists
+
+
+@pytest.mark.parametrize("ending", ["suspended", "ended", "ended after it was resumed"])
+@virtual
+async def test_work_that_is_suspended_or_ended_may_not_write(ending):
+    with World() as world:
+        a = await world.start("a")
+        tenure = Tenure(first := await take(a))
+        assert not await tenure.goes_on_after(first.generation)
+        if ending == "suspended":
+            first.deadline.end("the test says so")
+        else:
+            if ending != "ended":
+                tenure.resume(await take(a, "next"))
+            tenure.end("the test says so")
+            assert not await tenure.goes_on_after(first.generation)
+        with pytest.raises(LeaseLost):
+            tenure.check()
+
+
+# Its watchers
+
+
+@virtual
+async def test_nobody_revokes_a_heartbeat_that_they_have_not_watched_for_a_ttl():
+    with World() as world:
+        a, b = await world.start("a"), checkout_of(await world.start("b"))
+        grant = (await take(a)).grant
+        assert await revoke(b, grant, Observations(b)) is Finding.HELD
+        assert world.bucket.count("PUT", grant.heartbeat, client="b") == 0
+
+
+@virtual
+async def test_a_sweeper_closes_no_grant_whose_heartbeat_it_could_not_revoke():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        a.crash()
+        world.bucket.inject("internal", "PUT", lease.grant.heartbeat)
+        sweep(b)
+        await asyncio.sleep(4 * TTL)
+        assert await open_names(b) == ["lock/x"]
+        world.bucket.heal()
+        await asyncio.sleep(TTL)
+        assert await open_names(b) == []
+
+
+@virtual
+async def test_a_sweeper_sits_out_the_whole_wait_after_recover():
+    with World() as world:
+        checkout = checkout_of(a := await world.start("a"))
+        await checkout.commit(Request(grants.recovery_writes(checkout.local.view())))
+        sweep(a)
+        await asyncio.sleep(grants.MAX_TTL_S - 1)
+        assert version_of(checkout.local.view(), grants.RECOVERY)
+
+
+@virtual
+async def test_another_grants_revocation_under_this_ones_name_frees_nothing():
+    with World() as world:
+        checkout = checkout_of(a := await world.start("a"))
+        ours, theirs = [Heartbeat(checkout, (await take(a, name)).grant) for name in ("x", "y")]
+        await theirs.revoke(CREATE)
+        world.bucket.write(ours.key, world.bucket.read(theirs.key))
+        assert isinstance(await ours.read(), Damaged)
+
+
+@pytest.mark.parametrize("listing", ["outage", "empty_page"])
+@virtual
+async def test_a_denied_heartbeat_is_called_missing_only_on_a_whole_listing(listing):
+    with World() as world:
+        checkout = checkout_of(a := await world.start("a"))
+        heartbeat = Heartbeat(checkout, (await take(a)).grant)
+        await asyncio.sleep(TTL / 2)
+        world.bucket.inject("denied", "GET", heartbeat.key)
+        world.bucket.inject(listing, "LIST", heartbeat.key)
+        found = await heartbeat.read()
+        assert isinstance(found, Unknown) and found.hint is Hint.DENIED
