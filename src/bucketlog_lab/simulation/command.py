@@ -20,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     seeds.add_argument("--seeds", type=_seed_range, default=range(200), metavar="A:B", help="from A up to B (0:200)")
     seeds.add_argument("--seed", type=int, help="replay one seed")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="default: one a core")
+    parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
 
 
@@ -40,6 +41,10 @@ def run(args: argparse.Namespace) -> int:
         result = simulate(args.seed, verbose=args.verbose)
         print(*result.trace, Report(result.violations, result.endings), f"fingerprint {result.fingerprint}", sep="\n")
         return 1 if result.violations else 0
+    if args.fingerprints:
+        for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in simulate_all(args.seeds, args.processes)):
+            print(seed, fingerprint)
+        return 0
     began, failed = time.monotonic(), []
     endings: Counter[str] = Counter()
     times: Counter[str] = Counter()
