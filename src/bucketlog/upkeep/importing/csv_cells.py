@@ -3,14 +3,18 @@
 import csv
 import io
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.protocol.documents import MAX_VALUE_BYTES
 from bucketlog.upkeep.importing.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
+
+if TYPE_CHECKING:
+    from _csv import Reader
 
 _SAMPLE_BYTES: Final = 1 << 20
 _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
@@ -33,7 +37,6 @@ class Dialect(Struct, frozen=True):
 
 def rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]]:
     """Each row that is not blank, with the number of its first line and of the line after it."""
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_VALUE_BYTES))  # the module has one limit for the process
     line, has_ended = chunk.first_line, False
     raw_lines: list[bytes] = []
 
@@ -42,13 +45,7 @@ def rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]]
         has_ended = True
         yield from ()
 
-    reader = csv.reader(
-        chain(map(bytes.decode, io.BytesIO(chunk.data)), end()),
-        delimiter=dialect.delimiter,
-        skipinitialspace=dialect.is_spaced,
-        quoting=csv.QUOTE_NONE if dialect.quoting == "none" else csv.QUOTE_MINIMAL,
-        strict=True,
-    )
+    reader = _reader(chunk, dialect, end())
     try:
         for cells in reader:
             next_line = chunk.first_line + reader.line_num
@@ -71,6 +68,17 @@ def rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]]
             raise Unclosed(line, f"A quote opens in this row and is never closed. {_IF_TEXT}") from None
         reason = f"This row is not valid CSV ({str(error).partition(' - ')[0]})"
         raise BadQuotes(line, reason if dialect.quoting == "none" else f"{reason}. {_IF_TEXT}") from None
+
+
+def _reader(chunk: Chunk, dialect: Dialect, then: Iterable[str] = ()) -> "Reader":
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_VALUE_BYTES))  # the module has one limit for the process
+    return csv.reader(
+        chain(map(bytes.decode, io.BytesIO(chunk.data)), then),
+        delimiter=dialect.delimiter,
+        skipinitialspace=dialect.is_spaced,
+        quoting=csv.QUOTE_NONE if dialect.quoting == "none" else csv.QUOTE_MINIMAL,
+        strict=True,
+    )
 
 
 def _is_prose(cells: list[str], dialect: Dialect) -> bool:
@@ -102,7 +110,12 @@ def settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, 
 
 
 def _check_quotes(chunk: Chunk, dialect: Dialect) -> None:
-    for _ in rows(chunk, dialect) if dialect.quoting != "none" and b'"' in chunk.data else ():
+    if dialect.quoting == "none" or b'"' not in chunk.data:
+        return
+    with suppress(csv.Error, UnicodeDecodeError):  # one process does this for all the workers, so it must be quick
+        if sum(map(bool, _reader(chunk, dialect))) == chunk.data.count(b"\n"):
+            return
+    for _ in rows(chunk, dialect):
         pass
 
 

@@ -10,11 +10,11 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.documents import require_value_limits
+from bucketlog.protocol.documents import encode_text, require_value_limits
 from bucketlog.protocol.json_text import encode_decoded
 from bucketlog.upkeep.importing.cell_types import convert_cell
 from bucketlog.upkeep.importing.csv_cells import Dialect, Unclosed, rows, settle_quoting, split, whole_rows
-from bucketlog.upkeep.importing.json_lines import Pairs, prefixed_key
+from bucketlog.upkeep.importing.json_lines import Pairs
 from bucketlog.upkeep.importing.options import Options
 from bucketlog.upkeep.importing.source import MAX_LINE_BYTES, BadLine, Chunk
 
@@ -78,7 +78,7 @@ class CsvRows(Struct, frozen=True, tag=True):
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
-                keys.append(prefixed_key(self.prefix, key))
+                keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
                     row[column] = convert_cell(row.get(column, "").strip(), column, type)
                 values.append(require_value_limits(row, encode_decoded(row), key))
@@ -96,7 +96,7 @@ class CsvRows(Struct, frozen=True, tag=True):
                 f"The header has {len(columns)} columns and this row has {len(cells)}. "
                 f"Give every row a cell for each, and quote cells that hold {self.dialect.delimiter!r}"
             )
-        row = dict(zip(columns, cells, strict=False))
+        row = dict(zip(columns, cells))  # noqa: B905 (the keyword costs a tenth of the parsing)
         for column in self.unnamed:
             if row.get(column) == "":
                 del row[column]

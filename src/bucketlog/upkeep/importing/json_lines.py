@@ -77,7 +77,7 @@ class JsonLines(Struct, frozen=True, tag=True):
             text = text_of(line, number).rstrip("\r")
             try:
                 [key], [value] = self._pairs([line])
-                keys.append(prefixed_key(self.prefix, key))
+                keys.append(encode_key(key and self.prefix + key))  # an empty one is refused even with a prefix
                 values.append(require_value_limits(parse_json(value, "The value"), value, key))
                 parse_json(line, "The line")
             except InvalidInput as error:
@@ -95,11 +95,6 @@ def _compact(values: Sequence[Any]) -> list[bytes]:
     joined = json.format(b"[" + _SEAM.join(values) + b"]", indent=-1)
     pieces = joined[1:-1].split(_SEAM)
     return pieces if len(pieces) == len(values) else [json.format(value, indent=-1) for value in values]
-
-
-def prefixed_key(prefix: str, key: str) -> bytes:
-    """An empty key is refused even with a prefix."""
-    return encode_key(key and prefix + key)
 
 
 def _key_in(document: dict[str, Any], field: str) -> str:

@@ -3,7 +3,7 @@
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import chain, count, pairwise
+from itertools import chain, pairwise
 from typing import Final
 
 from msgspec import Struct
@@ -58,24 +58,22 @@ class Sort(Struct, tag=True):
         return len(self.chunk.data) + (names_bytes and names_bytes * self.chunk.data.count(b"\n"))
 
     def do(self, shelf: Shelf, stop: threading.Event) -> Run:
-        keys: list[bytes] = []
-        values: list[bytes] = []
+        records: dict[bytes, bytes | None] = {}
+        every_key: list[bytes] = []
         size = largest = 0
-        for more_keys, more_values in self.layout.parse(self.chunk):
+        for keys, values in self.layout.parse(self.chunk):
             raise_if_stopped(stop)
-            keys += more_keys
-            values += more_values
-            size += sum(map(len, more_keys)) + sum(sizes := list(map(len, more_values)))
+            records.update(zip(keys, values, strict=True))
+            every_key += keys
+            size += sum(map(len, keys)) + sum(sizes := list(map(len, values)))
             largest = max(largest, max(sizes, default=0))
-        repeats = Repeats()
-        repeats.note(keys)
-        places = dict(zip(keys, count())).values() if repeats.count else range(len(keys))
-        # Python compares text much faster than bytes, and UTF-8 keeps its order.
-        order = sorted(places, key=list(map(bytes.decode, keys)).__getitem__)
-        slices = (order[at : at + _BATCH_RECORDS] for at in range(0, len(order), _BATCH_RECORDS))
-        batches = (Changes([keys[n] for n in part], [values[n] for n in part], [0] * len(part)) for part in slices)
-        table = write_run(shelf, until(stop, batches))
-        return Run(table.ref if table else None, len(keys), size, largest, repeats)
+        ordered = sorted(records)
+        slices = (ordered[at : at + _BATCH_RECORDS] for at in range(0, len(ordered), _BATCH_RECORDS))
+        batches = (Changes(keys, list(map(records.__getitem__, keys)), [0] * len(keys)) for keys in slices)
+        table, repeats = write_run(shelf, until(stop, batches)), Repeats()
+        if len(records) < len(every_key):
+            repeats.note(every_key)
+        return Run(table.ref if table else None, len(every_key), size, largest, repeats)
 
 
 class Merge(Struct, tag=True):
