@@ -81,6 +81,52 @@ capitals and `41.0` in an `int` column were refused for no good reason, and NaN 
 naming the cause. Title rows above the header, decimal commas and thousands separators are still refused, by line and
 value: guessing would misread some files silently. A row of totals is imported like any other.
 
+A later round of 324 variants, over CSV, TSV, both kinds of JSON Lines, a transaction and a file of jobs, found no
+misread. Three refusals did not help: a row of units was "a key must not be empty", title rows were only a missing
+column, and a transaction with `NaN` was "invalid character (byte 145)". They now name the column, the fix and the line.
+
+Of 594 public CSV files, 0.1.0 refused 47: 20 were not UTF-8, 20 had an unnamed column and 7 a repeated one. Columns now
+get names. Encodings are still not guessed, because any bytes are valid in most 8-bit ones, so a wrong guess would store
+wrong text in silence.
+
+## Quotes
+
+A TSV with `"Heavy duty shelf` in one row and `Rail 36"` two rows later imported as two rows of four, with no error.
+That is valid CSV, so no strictness of the parser finds it.
+
+| Option | Why not, or why |
+|---|---|
+| TSV never has quoting, as its definition says | Spreadsheets and Python's `csv` do quote it. Their line breaks would be refused, and their doubled quotes kept. |
+| Refuse every cell that spans lines | Addresses and comments have them. |
+| **Doubt a cell each of whose lines has a cell for every column** | Swallowed rows always look so, if they were whole rows. Prose seldom does, and there the commas have spaces after them. |
+
+TSV whose first megabyte has such a cell, or any other stray quote, and is rectangular without quoting, is read without.
+Anywhere else the file is refused with both options named, since earlier chunks have been read the other way. Two stray
+quotes around rows that are themselves ragged still pass as one cell: nothing tells that from a real one.
+
+## Repeated keys
+
+500 rows with 7 distinct keys said "Imported 500 records". That nearly always means the wrong `--key`, so it is refused,
+and a log of updates passes `--duplicates last`. The count has to be exact and come before the commit. A set of 40
+million keys does not fit in the memory budget, and the fold that builds parts cannot tell a repeat from an update of a
+stored record. So the sorted runs are read once more, in step, and not at all if their ranges are apart, as in an export.
+
+This and the check for repeated fields are not free. Six million shuffled lines on 8 cores of an overloaded machine,
+taking turns with 0.1.0; each cell is the median of three, and runs differ by up to a fifth:
+
+| Seconds, and seconds of CPU | JSON Lines | 0.1.0 beside it | Quoted CSV | 0.1.0 beside it |
+|---|--:|--:|--:|--:|
+| First version | 14.8, 56 | 10.2, 38 | 18.2, 68 | 16.7, 54 |
+| Now | 12.9, 49 | 10.2, 37 | 13.2, 54 | 15.3, 56 |
+
+- Counting by a full merge took 0.73 microseconds a record, and by a set of each step's keys 0.37.
+- Minifying each value was the largest cost of parsing, more than decoding. Values are now joined by a rare spelling of
+  zero, minified at once and split there, which pays for most of the check for repeated fields.
+- I guessed that sorting keys as text would beat sorting bytes, since Python has a fast path for it. It took 1.2
+  microseconds a key against 1.1, and was taken out.
+- A fold that adds as many records as were read proves that none was repeated, which would spare the pass. But only a
+  store with no recent changes knows its count so exactly, so it would have helped the benchmark and few users.
+
 ## Export
 
 Lines are joined from the stored bytes, and a key is escaped only if its batch has a character that needs it. The cost
