@@ -115,7 +115,7 @@ def make_trouble(harness: BenchHarness, members: Members) -> None:
     harness.hosts.sleep_until(start + THROTTLE_UNTIL_S)
     harness.store.clear_faults()
     harness.hosts.sleep_until(wake_at)
-    harness.say("the store is well again, and the paused runners wake with their leases gone")
+    harness.say("the store is well again, and the paused runners wake past their leases' end")
     for runner in paused:
         members[runner].resume()
 

@@ -215,7 +215,7 @@ class Report:
             machines = self.layout.machines(site)
             full = [machine for machine in machines if len(machine) == len(machines[0])]
             each_ms = 1000 * mean(sum(cpu_s[member] for member in machine) for machine in full) / commits
-            text = f"{each_ms:.2f} ms a commit, on a machine of {len(full[0])}"
+            text = f"{each_ms:.3f} ms a commit, on a machine of {len(full[0])}"
             self.add(f"  {site}", text, **{f"{site}_machine_cpu_ms": each_ms})
 
     def _add_quantiles(self, label: str, name: str, quantiles: list[float], population: str) -> None:
