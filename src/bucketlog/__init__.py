@@ -29,10 +29,10 @@ from bucketlog.errors import (
     Unavailable,
     Unfinished,
 )
-from bucketlog.log.doubts import write_ids
+from bucketlog.history.events import Change, Commit, LineageChanged
 from bucketlog.protocol.numbers import ExactFloat
-from bucketlog.upkeep.events import Change, Commit, LineageChanged
-from bucketlog.upkeep.reports import Collection, Recovery, Snapshot, Verification
+from bucketlog.snapshots.reports import Collection, Recovery, Snapshot, Verification
+from bucketlog.writer.doubts import write_ids
 
 if TYPE_CHECKING:
     from bucketlog.jobs.control import WorkControl

@@ -21,7 +21,7 @@ from bucketlog.errors import (
     Unavailable,
     Unfinished,
 )
-from bucketlog.log.doubts import write_ids
+from bucketlog.writer.doubts import write_ids
 
 __all__ = [
     "Conflict",

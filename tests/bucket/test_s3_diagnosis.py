@@ -3,7 +3,7 @@ import socket
 import pytest
 from bucket.scripted_server import KEYS, reply
 
-from bucketlog.bucket.diagnosis import Severity, diagnose
+from bucketlog.bucket.doctor import Severity, diagnose
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT, Fault
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt, Error
-from bucketlog.protocol.head import HeadBytes, Traffic
+from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -70,7 +70,9 @@ async def test_a_write_takes_the_lineage_that_a_sibling_reached_while_its_own_po
         one, other = await world.start("a", follow=False), await world.start("a")
         await other.db.put("k", 1)
         head = HeadBytes(world.bucket.read("head")).whole()
-        world.bucket.write("head", replace(head, traffic=Traffic(b"combiner")).encode())  # so that writes are posted
+        world.bucket.write(
+            "head", replace(head, combining=CombinerInfo(b"combiner")).encode()
+        )  # so that writes are posted
         poll = world.bucket.inject("hold_reply", "GET", "head", client=one.name, count=1)
         earlier = one.spawn(one.db.put("j", 1))
         await poll.reached()

@@ -197,8 +197,8 @@ async def test_a_change_under_wrong_dates_starts_from_now(world, starts, error_s
 async def test_pruning_sees_through_times_that_0_1_0_took_from_a_wrong_date(world, starts):
     engineer = await world.start("engineer")
     changes = {keys.PRUNED: ledger.encode(int(EPOCH_S + MONTH_S))}
-    changes |= ledger.store("just ended", ledger.Stored("job", EPOCH_S).ended("done", EPOCH_S - MONTH_S))
-    changes |= ledger.store("old", ledger.Stored("job", EPOCH_S - MONTH_S).ended("done", EPOCH_S - MONTH_S))
+    changes |= ledger.store("just ended", ledger.JobRecord("job", EPOCH_S).ended("done", EPOCH_S - MONTH_S))
+    changes |= ledger.store("old", ledger.JobRecord("job", EPOCH_S - MONTH_S).ended("done", EPOCH_S - MONTH_S))
     await engineer.db._checkout.commit(Request(ledger.writes_of(changes)))
     runner = await start_runner(world, "a", starts.definition())
     await asyncio.sleep(10)

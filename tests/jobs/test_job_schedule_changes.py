@@ -151,7 +151,7 @@ async def leave_as_0_1_0(world, through_s, *slots_s):
     checkout = (await world.start("old")).db._checkout
     changes = {keys.MARK + b"job": ledger.encode(int(EPOCH_S + through_s))}
     for slot in (int(EPOCH_S + slot_s) for slot_s in slots_s):
-        changes |= ledger.store(cron.slot_id("job", slot), ledger.Stored("job", slot).ended("done", slot))
+        changes |= ledger.store(cron.slot_id("job", slot), ledger.JobRecord("job", slot).ended("done", slot))
     await checkout.commit(Request(ledger.writes_of(changes)))
     return checkout
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 
-from bucketlog.leases.acquisition import acquire
+from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import open_grants, user_lease
 from bucketlog.leases.sweeper import Sweeper
 from bucketlog_lab.simulation import true_time

@@ -6,10 +6,10 @@ import time
 
 from bucketlog import aio
 from bucketlog.errors import LeaseLost
-from bucketlog.leases.acquisition import acquire
-from bucketlog.leases.processes import commands
-from bucketlog.leases.processes.children import run_child
+from bucketlog.leases.acquire import acquire
 from bucketlog.leases.tenure import Tenure
+from bucketlog.supervisor import commands
+from bucketlog.supervisor.children import run_child
 
 
 async def obey(checkout, tenure, stop):

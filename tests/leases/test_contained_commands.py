@@ -15,10 +15,10 @@ from waiting import until
 
 import bucketlog
 from bucketlog import aio, errors, host
-from bucketlog.leases.acquisition import acquire
-from bucketlog.leases.processes import commands
-from bucketlog.leases.processes.children import run_child
+from bucketlog.leases.acquire import acquire
 from bucketlog.leases.tenure import Tenure
+from bucketlog.supervisor import commands
+from bucketlog.supervisor.children import run_child
 
 UNTIL_GO = "until [ -e go ]; do sleep 0.02; done"
 

@@ -16,7 +16,7 @@ import bucketlog
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.inherited import InheritedFence, ParentLease
-from bucketlog.leases.processes.strays import create_marker
+from bucketlog.supervisor.strays import create_marker
 
 
 class Holder:

@@ -6,7 +6,7 @@ import pytest
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
 
 from bucketlog import LeaseHeld, LeaseLost, Unavailable
-from bucketlog.leases.acquisition import claim
+from bucketlog.leases.acquire import claim
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.protocol.documents import build_request
 from bucketlog_lab.simulation import true_time, virtual

@@ -9,8 +9,8 @@ from lease_stage import TTL, checkout_of, open_names, take, wait_for
 
 import bucketlog
 from bucketlog import Conflict, InvalidInput, LeaseHeld, LeaseLost, OutcomeUnknown
-from bucketlog.leases import acquisition
-from bucketlog.leases.acquisition import acquire, claim
+from bucketlog.leases import acquire as acquisition
+from bucketlog.leases.acquire import acquire, claim
 from bucketlog.leases.grants import MAINTENANCE, closing, job_lease
 from bucketlog.protocol.documents import build_request
 from bucketlog_lab.simulation import true_time, virtual

@@ -8,11 +8,11 @@ from lease_stage import TTL, checkout_of, open_names, sweep, take
 from bucketlog import LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
-from bucketlog.leases.acquisition import claim
-from bucketlog.leases.heartbeats import Damaged, Heartbeat
+from bucketlog.leases.acquire import claim
+from bucketlog.leases.heartbeat import Damaged, Heartbeat
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.settling import commit_and_settle
-from bucketlog.leases.takeover import Finding, revoke
+from bucketlog.leases.takeover import Sighting, revoke
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request
@@ -114,7 +114,7 @@ async def test_nobody_revokes_a_heartbeat_that_they_have_not_watched_for_a_ttl()
     with World() as world:
         a, b = await world.start("a"), checkout_of(await world.start("b"))
         grant = (await take(a)).grant
-        assert await revoke(b, grant, Observations(b)) is Finding.HELD
+        assert await revoke(b, grant, Observations(b)) is Sighting.HELD
         assert world.bucket.count("PUT", grant.heartbeat, client="b") == 0
 
 

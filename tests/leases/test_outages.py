@@ -7,7 +7,7 @@ import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
 
 from bucketlog.errors import Error
-from bucketlog.leases.acquisition import claim
+from bucketlog.leases.acquire import claim
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

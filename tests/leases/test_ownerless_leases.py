@@ -9,7 +9,7 @@ from lease_stage import TTL, checkout_of, open_names, take
 import bucketlog
 from bucketlog import HistoryGone, LeaseHeld, OutcomeUnknown
 from bucketlog.api.base import LoopThread
-from bucketlog.leases.heartbeats import Heartbeat
+from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -89,8 +89,8 @@ async def test_a_wrong_date_costs_a_single_try_one_renewal_and_the_holder_nothin
     with World() as world:
         lease, b = await take(await world.start("a")), await world.start("b")
         await asyncio.sleep(TTL)
-        remote, began_at = checkout_of(b).remote, true_time()
-        remote.time = lambda: b.env.wall_time() + 3600
+        client, began_at = checkout_of(b).client, true_time()
+        client.time = lambda: b.env.wall_time() + 3600
         with pytest.raises(LeaseHeld):
             await take(b)
         assert true_time() - began_at < TTL / 2

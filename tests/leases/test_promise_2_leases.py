@@ -7,7 +7,7 @@ import pytest
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
 
 from bucketlog import Conflict, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.leases.acquisition import claim
+from bucketlog.leases.acquire import claim
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request

@@ -5,11 +5,11 @@ import asyncio
 import pytest
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take
 
-from bucketlog.leases import acquisition
-from bucketlog.leases.acquisition import claim
+from bucketlog.leases import acquire as acquisition
+from bucketlog.leases.acquire import claim
+from bucketlog.leases.election import SEATS
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
-from bucketlog.leases.heartbeats import Heartbeat
-from bucketlog.leases.roster import SEATS
+from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request

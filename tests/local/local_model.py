@@ -5,18 +5,18 @@ import random
 
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import BucketClient
 from bucketlog.environment import Environment
 from bucketlog.local.copy import Confirmation, LocalCopy
-from bucketlog.local.stage import Stage
-from bucketlog.log.remote import Remote
-from bucketlog.log.restore import restore
+from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.encoding import Kind, wrap
 from bucketlog.protocol.frames import Draft, Note, Verdict, attachment_payload, encode_attachment
-from bucketlog.protocol.head import Head, Traffic
+from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.records import END, SYSTEM, Writes, digest_bytes, record_hash
+from bucketlog.replica.restore import restore
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, VirtualEnvironment
 
@@ -95,8 +95,8 @@ class Log:
     def feed(self, copy, rounds, tidy=True):
         for _ in range(rounds):
             copy.append([self.random_commit()], self.attachments, None)
-            if tidy and copy.needs_tidying():
-                copy.tidy()
+            if tidy and copy.needs_compacting():
+                copy.compact()
 
     def rows(self):
         return [(key, *self.records[key]) for key in sorted(self.records)]
@@ -105,7 +105,7 @@ class Log:
 def empty_copy(folder, env=None):
     copy = LocalCopy(folder, env or Machine())
     copy.files.database.create()
-    Stage(copy, SnapshotRef("", START, 0), []).publish(None, [], repair=False)
+    StagedCopy(copy, SnapshotRef("", START, 0), []).publish(None, [], repair=False)
     return copy
 
 
@@ -156,14 +156,14 @@ class Published:
             self.objects[key] = wrap(Kind.ATTACHMENT, START.store_id, START.lineage, payload)
         for key, body in self.objects.items():
             self.bucket.write(key, body)
-        return Head(self.log.position, Traffic(), list(self.log.frames), Index([], list(self.snapshots), [], 0, 0))
+        return Head(self.log.position, CombinerInfo(), list(self.log.frames), Index([], list(self.snapshots), [], 0, 0))
 
-    def remote(self, copy, client="client"):
-        return Remote(self.bucket.client(client), copy.env, patience_s=30)
+    def client(self, copy, client="client"):
+        return BucketClient(self.bucket.client(client), copy.env, patience_s=30)
 
     async def restore(self, copy, head=None, client="client", **options):
         head = head or self.head()
-        await restore(self.remote(copy, client), copy, head, Confirmation(head.position, '"e"', 5.0), **options)
+        await restore(self.client(copy, client), copy, head, Confirmation(head.position, '"e"', 5.0), **options)
 
     def downloads(self, client=None):
         return self.bucket.count("GET", "parts/", client)

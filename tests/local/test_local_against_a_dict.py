@@ -38,7 +38,7 @@ def test_every_view_shows_its_own_position_whatever_happens_later(tmp_path, seed
         behind = chance.choice(copies).status().position.round
         chance.choice(copies).append(log.frames[max(0, behind - chance.randint(0, 2)) :], log.attachments, None)
         if chance.random() < 0.7:
-            chance.choice(copies).tidy(quick=chance.random() < 0.2)
+            chance.choice(copies).compact(quick=chance.random() < 0.2)
         if chance.random() < 0.4:
             view = chance.choice(copies).view()
             assert view.position == log.position
@@ -113,8 +113,8 @@ def test_large_values_make_small_blocks_and_an_early_flush(tmp_path):
     log = Log()
     copy = empty_copy(tmp_path, Machine(block_records=64, tail_changes=10_000, tail_bytes=1 << 20))
     copy.append([log.commit({b"k%d" % n: b"7" * 100_000 for n in range(30)}, attached=True)], log.attachments, None)
-    assert copy.needs_tidying()
-    copy.tidy()
+    assert copy.needs_compacting()
+    copy.compact()
     view = copy.view()
     assert view.tables.runs[0].block_for(b"k7").keys == [b"k7"]
     assert everything(view) == log.rows()
@@ -125,7 +125,7 @@ def test_finished_jobs_leave_no_deletions_behind(tmp_path):
     for number in range(200):
         key = SYSTEM + b"job/%d" % number
         copy.append([log.commit({key: b"1"}), log.commit({key: None})], {}, None)
-        copy.tidy(quick=True)
+        copy.compact(quick=True)
     assert copy.view().tables.runs == []
     copy.check(thorough=True)
 

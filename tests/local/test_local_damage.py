@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.shelf import Shelf
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import Kind, compress, wrap
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.records import END
@@ -157,7 +157,7 @@ def test_a_manifest_with_parts_out_of_order_or_wrong_pointers_is_corrupt(tmp_pat
         decode_manifest(START.store_id, Manifest(START, refs[::-1]).encode())
     for root in b"", b"\xff" * 20, refs[1].root:
         with pytest.raises(Corrupt):
-            list(Table(Shelf(parts[0].path.parent, Machine()), replace(refs[0], root=root)).stream(b"", END))
+            list(Table(TableSet(parts[0].path.parent, Machine()), replace(refs[0], root=root)).stream(b"", END))
 
 
 @virtual

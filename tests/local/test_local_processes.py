@@ -29,8 +29,8 @@ def step(copy, log):
     while len(log.frames) <= round:
         log.random_commit()
     copy.append([log.frames[round]], log.attachments, None)
-    if copy.needs_tidying():
-        copy.tidy()
+    if copy.needs_compacting():
+        copy.compact()
 
 
 def require_true_prefix(view):
@@ -57,7 +57,7 @@ def test_a_killed_process_leaves_a_true_prefix_and_no_lasting_litter(tmp_path):
         copy.check(thorough=True)
         rounds.append(copy.status().position.round)
     assert rounds == sorted(set(rounds))
-    copy.tidy()
+    copy.compact()
     assert len(list(tmp_path.glob("shelves/*"))) == 2
 
 
@@ -133,21 +133,21 @@ def test_a_write_that_the_system_refuses_is_a_disk_error(tmp_path):
     frame = log.random_commit()
     resource.setrlimit(resource.RLIMIT_FSIZE, (100, limits[1]))
     try:
-        for write in copy.tidy, lambda: copy.append([frame], log.attachments, None):
+        for write in copy.compact, lambda: copy.append([frame], log.attachments, None):
             with pytest.raises(DiskError):
                 write()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert everything(copy.view()) == rows
     copy.append([frame], log.attachments, None)
-    copy.tidy()
+    copy.compact()
     assert everything(copy.view()) == log.rows()
 
 
 def test_open_files_stay_bounded(tmp_path):
     log, copy = Log(), empty_copy(tmp_path, Machine(part_records=3))
     copy.append([log.commit({b"%04d" % number: b"1" for number in range(1200)})], {}, None)
-    copy.tidy()
+    copy.compact()
     before, view = len(os.listdir("/dev/fd")), copy.view()
     assert len(view.tables.parts) > 300
     assert [view.get(key) for key in log.records] == list(log.records.values())

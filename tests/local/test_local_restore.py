@@ -5,14 +5,14 @@ import pytest
 from local_model import START, Published, everything, flip_bit, virtual_copy
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import Missing
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, NotRestored
-from bucketlog.local.copy import Status
+from bucketlog.local.copy import CopyStatus
 from bucketlog.local.table_writer import write_run
-from bucketlog.log.remote import Missing
-from bucketlog.log.restore import view_at
 from bucketlog.protocol.frames import Draft, Note, Verdict
 from bucketlog.protocol.records import Changes, digest_bytes, record_hash
+from bucketlog.replica.restore import view_at
 from bucketlog_lab.simulation import Process, true_time, virtual
 
 
@@ -37,7 +37,7 @@ async def test_a_restore_reaches_the_head_and_leaves_nothing_else(store, copy):
     reports = []
     await store.restore(copy, progress=lambda *report: reports.append(report))
     require_current(copy, store)
-    assert copy.status() == Status(store.log.position, '"e"', 5.0)
+    assert copy.status() == CopyStatus(store.log.position, '"e"', 5.0)
     assert copy.recent_frames() == store.log.frames[-4:]
     assert reports == sorted(reports) and reports[0][0] == 0 and reports[-1] == (store.manifest.size,) * 2
     assert len(list(copy.folder.glob("shelves/*"))) == 2 and not (copy.folder / "downloads").exists()
@@ -176,8 +176,8 @@ async def test_an_old_round_is_read_beside_the_live_copy(store, copy):
     store.advance(20)
     await store.restore(copy)
     for snapshot in store.snapshots:
-        view = await view_at(store.remote(copy), copy, store.head(), snapshot, round)
-        copy.tidy()
+        view = await view_at(store.client(copy), copy, store.head(), snapshot, round)
+        copy.compact()
         assert view.position.round == round and everything(view) == rows
     del view
     assert len(list(copy.folder.glob("shelves/*"))) == 2

@@ -5,17 +5,17 @@ import pytest
 from local_model import START, Log, Machine, empty_copy, everything, layered_copy
 
 from bucketlog.errors import DiskError, Diverged, NotRestored
-from bucketlog.local.copy import Confirmation, LocalCopy, Status
-from bucketlog.local.pools import machine_cache
+from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
+from bucketlog.local.machine_cache import machine_cache
 
 
 def test_a_copy_that_was_never_restored_refuses_and_creates_nothing(tmp_path):
     copy = LocalCopy(tmp_path / "none", Machine())
-    assert copy.status() is None and not copy.has_files() and not copy.needs_tidying() and copy.disk_bytes() == 0
+    assert copy.status() is None and not copy.has_files() and not copy.needs_compacting() and copy.disk_bytes() == 0
     for attempt in copy.view, copy.recent_frames, lambda: copy.append([Log().random_commit()], {}, None):
         with pytest.raises(NotRestored):
             attempt()
-    copy.tidy()
+    copy.compact()
     copy.distrust()
     assert not list(tmp_path.iterdir())
 
@@ -32,22 +32,22 @@ def test_the_stamp_only_moves_forward_and_the_etag_belongs_to_the_position(tmp_p
     log, copy = Log(), empty_copy(tmp_path)
     copy.confirm(Confirmation(START, "a", 5.0))
     copy.confirm(Confirmation(START, "a", 4.0))
-    assert copy.status() == Status(START, "a", 5.0)
+    assert copy.status() == CopyStatus(START, "a", 5.0)
 
     first = log.commit({b"k": b"1"})
     copy.confirm(Confirmation(log.position, "b", 6.0))  # which the copy has not reached
-    assert copy.status() == Status(START, "a", 5.0)
+    assert copy.status() == CopyStatus(START, "a", 5.0)
     copy.append([first], {}, None)
-    assert copy.status() == Status(log.position, "", 5.0)
+    assert copy.status() == CopyStatus(log.position, "", 5.0)
     copy.confirm(Confirmation(START, "a", 7.0))
-    assert copy.view().status == Status(log.position, "", 7.0)
+    assert copy.view().status == CopyStatus(log.position, "", 7.0)
 
     copy.env.boot = "second boot"
     assert copy.status().confirmed_at is None
     copy.append([log.commit({b"k": b"2"})], {}, Confirmation(log.position, "c", 1.0))
-    assert copy.status() == Status(log.position, "c", 1.0)
+    assert copy.status() == CopyStatus(log.position, "c", 1.0)
     copy.distrust()
-    assert copy.status() == Status(log.position, "", None)
+    assert copy.status() == CopyStatus(log.position, "", None)
 
 
 @pytest.mark.parametrize("other_rounds", [3, 5, 7])
@@ -60,7 +60,7 @@ def test_another_history_is_never_spliced_on(tmp_path, other_rounds):
     if other_rounds <= 5:
         with pytest.raises(Diverged):
             copy.confirm(Confirmation(other.position, "x", 1.0))
-    assert copy.status() == Status(log.position, "", None)
+    assert copy.status() == CopyStatus(log.position, "", None)
     assert everything(copy.view()) == log.rows()
 
 
@@ -80,10 +80,10 @@ def test_a_long_replay_is_stored_and_flushed_in_pieces(tmp_path):
     log, copy = Log(), empty_copy(tmp_path)
     frames = [log.random_commit() for _ in range(700)]
     copy.append(frames, log.attachments, Confirmation(log.position, "e", 1.0))
-    assert copy.status() == Status(log.position, "e", 1.0)
+    assert copy.status() == CopyStatus(log.position, "e", 1.0)
     assert copy.frames_after(300) == frames[300:]
-    copy.tidy()
-    assert not copy.needs_tidying() and everything(copy.view()) == log.rows()
+    copy.compact()
+    assert not copy.needs_compacting() and everything(copy.view()) == log.rows()
 
 
 def test_old_files_go_once_no_view_needs_them(tmp_path):
@@ -96,7 +96,7 @@ def test_old_files_go_once_no_view_needs_them(tmp_path):
     assert everything(view) == rows
     del view
     reader.status()  # a process that has stopped reading lets go of its cached view
-    copy.tidy()
+    copy.compact()
     assert len(list((tmp_path / "shelves").iterdir())) == 2
 
 
@@ -120,7 +120,7 @@ def test_a_full_disk_at_any_write_leaves_the_copy_as_it_was(tmp_path):
             copy.env.writes_left = allowed
             try:
                 copy.append([frame], log.attachments, None)
-                copy.tidy()
+                copy.compact()
                 break
             except DiskError:
                 refusals += 1
@@ -154,6 +154,6 @@ def test_a_flush_waits_for_the_machines_other_checkouts_but_not_for_ever(tmp_pat
     for rounds, is_flushed in (12, False), (60, True):
         for _ in range(rounds):
             log.feed(copy, 1, tidy=False)
-            copy.tidy()
+            copy.compact()
         assert (copy.files.state().base != START) == is_flushed and all(others)
         assert everything(LocalCopy(copy.folder, env).view()) == log.rows()

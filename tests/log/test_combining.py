@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from bucketlog import Error, OutcomeUnknown
 from bucketlog.api.base import checkout_of
-from bucketlog.log.builder import RoundBuilder
-from bucketlog.log.turns import Turn
+from bucketlog.checkout.turns import Turn
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft
-from bucketlog.protocol.head import HeadBytes, Traffic
+from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.tuning import Tuning
+from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -23,7 +23,7 @@ def s3_world(tuning=None):
 
 
 def front(world):
-    return HeadBytes(world.bucket.read("head")).front
+    return HeadBytes(world.bucket.read("head")).header
 
 
 async def start_writers(world, count, commits):
@@ -70,7 +70,7 @@ async def test_the_combiner_steps_down_and_stops_listing_when_the_inbox_is_quiet
         await asyncio.sleep(2)
         listings = world.bucket.count("LIST", names.INBOX)
         await asyncio.sleep(5)
-        assert (front(world).traffic.combiner, world.bucket.count("LIST", names.INBOX)) == (b"", listings)
+        assert (front(world).combining.combiner, world.bucket.count("LIST", names.INBOX)) == (b"", listings)
         assert await total(world) == 50
 
 
@@ -181,7 +181,7 @@ async def test_an_unforeseen_fault_ends_the_writes_and_the_listing(monkeypatch):
         a = await world.start("a", follow=False)
         await a.db.put("k", 1)
         head = HeadBytes(world.bucket.read("head")).whole()
-        world.bucket.write("head", replace(head, traffic=Traffic(b"gone")).encode())
+        world.bucket.write("head", replace(head, combining=CombinerInfo(b"gone")).encode())
         await a.db.put("k", 2)  # which takes the role over
         await asyncio.sleep(0.05)
         assert a.db.is_combining
@@ -207,8 +207,8 @@ async def test_a_writer_that_was_kept_waiting_gives_each_new_combiner_a_full_ter
             for _ in range(seconds * 10):
                 head = HeadBytes(world.bucket.read("head")).whole()
                 at = head.position
-                frame = Draft(at.lineage, at.commit, at.digest).frame(at, checkout_of(a.db).remote.time())
-                world.bucket.write("head", head.then(frame, head.index, Traffic(name, 1), Tuning()).encode())
+                frame = Draft(at.lineage, at.commit, at.digest).frame(at, checkout_of(a.db).client.time())
+                world.bucket.write("head", head.then(frame, head.index, CombinerInfo(name, 1), Tuning()).encode())
                 await asyncio.sleep(0.1)
 
         await combine_without_listing(b"first", 1)
@@ -266,7 +266,7 @@ async def test_the_combiner_steps_down_when_only_one_writer_is_left():
             if task is not last:
                 task.cancel()
         await asyncio.sleep(4)
-        assert (front(world).traffic.combiner, last.done()) == (b"", False)
+        assert (front(world).combining.combiner, last.done()) == (b"", False)
 
 
 @virtual

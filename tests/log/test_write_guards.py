@@ -7,16 +7,16 @@ import pytest
 
 from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
 from bucketlog.api.base import checkout_of
-from bucketlog.log.attachments import Attachments, Prepared, ReadAhead
-from bucketlog.log.inbox import Inbox
-from bucketlog.log.pending import Exposure, Write
-from bucketlog.log.signals import Signal
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import attachment_payload, encode_attachment
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.tasks import Signal
 from bucketlog.tuning import Tuning
+from bucketlog.writer.attachments import Attachments, Prepared, ReadAhead
+from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.pending import Exposure, Write
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -292,7 +292,7 @@ async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_
         checkout = checkout_of((await world.start("a", timeout=5)).db)
         at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
         world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
-        attachments = Attachments(checkout.remote, checkout.local, at.store_id, Signal())
+        attachments = Attachments(checkout.client, checkout.local, at.store_id, Signal())
         world.bucket.inject("outage", "GET", key)
         assert attachments.prepared(key) is None
         await asyncio.sleep(120)
@@ -322,6 +322,6 @@ async def test_a_combiner_hears_every_post_in_spite_of(trouble):
             world.bucket.write(names.new_post(at.round, bytes(16), 1, random), b"junk")
         else:
             world.bucket.inject(*trouble, names.INBOX, count=4)
-        inbox = Inbox(checkout.remote, at.store_id, RecentRounds(at), Signal())
+        inbox = Inbox(checkout.client, at.store_id, RecentRounds(at), Signal())
         await asyncio.sleep(5)
         assert {proposal.id for proposal in inbox.proposals()} == {proposal.id for proposal in proposals}

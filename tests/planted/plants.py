@@ -10,10 +10,14 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from bucketlog.bucket import timekeeping
 from bucketlog.bucket.interface import Hint, NotModified, Unknown
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
-from bucketlog.jobs import keys, ledger, management, submissions
+from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import manage as management
+from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.attempt import Attempts
 from bucketlog.jobs.custody import Custody
 from bucketlog.jobs.execution import Executor
@@ -21,23 +25,22 @@ from bucketlog.jobs.rewinds import UndoneJobs
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import Deadline
-from bucketlog.leases.heartbeats import Heartbeat, Revoked
+from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.keeper import Keeper
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.reprieve import Reprieve
-from bucketlog.local.copy import Status, View
+from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.view import Tables
-from bucketlog.log import doubts, timekeeping
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.doubts import Doubts
-from bucketlog.log.pending import PendingWrites, Write
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage
-from bucketlog.upkeep.resets.reset import Replacement
+from bucketlog.resets.reset import Replacement
+from bucketlog.writer import doubts
+from bucketlog.writer.doubts import Doubts
+from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import STRICT_THEMES
 
@@ -219,7 +222,7 @@ async def a_failed_catch_up_answers_from_the_local_copy(sync, checkout):
 
 
 def empty_view(checkout):
-    return View(Status(genesis(checkout.store_id, bytes(8), 0), "", None), Tables([]))
+    return LocalView(CopyStatus(genesis(checkout.store_id, bytes(8), 0), "", None), Tables([]))
 
 
 # Writes

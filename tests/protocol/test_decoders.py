@@ -23,7 +23,7 @@ from bucketlog.protocol.frames import (
     decode_frame,
     encode_attachment,
 )
-from bucketlog.protocol.head import HeadBytes, Traffic, first_head
+from bucketlog.protocol.head import CombinerInfo, HeadBytes, first_head
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Post, Proposal, Request, decode_post, new_id
@@ -42,7 +42,7 @@ def head_with(rounds):
         draft.decide(new_id(number, 9, random), Verdict.CONFLICT, Note(key=b"k"))
         draft.decide(new_id(number, 9, random), Verdict.COMMITTED, Note("ann", "hello"))
         draft.changes.extend([b"a", b"b"], [b"1", None], [draft.commit] * 2)
-        head = head.then(draft.frame(head.position, 101.0), head.index, Traffic(b"c", 3), Tuning())
+        head = head.then(draft.frame(head.position, 101.0), head.index, CombinerInfo(b"c", 3), Tuning())
     return head
 
 

@@ -10,7 +10,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.documents import build_request, parse_json
 from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.frames import Draft, Note, Verdict, decode_frame, decode_frames, key_mark
-from bucketlog.protocol.head import Head, HeadBytes, Traffic, first_head
+from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes, first_head
 from bucketlog.protocol.head_read import HeadRead, Step
 from bucketlog.protocol.index import AddSnapshot, Configure, Lineage, MergeSegments, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
@@ -87,7 +87,7 @@ def test_a_round_with_an_attachment_may_change_any_key():
 @pytest.mark.parametrize("flaw", ["rounds of two logs", "a gap", "no snapshot", "another pace"])
 def test_a_head_whose_pieces_disagree_is_refused(flaw):
     frames = chain(2)
-    sound = Head(frames[-1].position(STORE), Traffic(), frames, EMPTY)
+    sound = Head(frames[-1].position(STORE), CombinerInfo(), frames, EMPTY)
     assert HeadBytes(sound.encode()).whole() == sound
     index_at = sound.encode().rindex(b"BKLG")
     data = {
@@ -183,11 +183,11 @@ def test_changing_one_setting_keeps_the_other():
 
 def test_head_keeps_sealed_rounds_while_they_are_recent():
     frames, tuning = chain(3), Tuning(inline_min_bytes=0)
-    head = Head(frames[-1].position(STORE), Traffic(crowd=100), frames, replace(EMPTY, sealed_through=3))
+    head = Head(frames[-1].position(STORE), CombinerInfo(crowd=100), frames, replace(EMPTY, sealed_through=3))
     for later_s, is_recent in (1.0, True), (60.0, False):
         frame = frame_after(head.position, later_s)
-        assert head.then(frame, head.index, Traffic(), tuning).frames == [*frames * is_recent, frame]
-        assert head.front().is_crowded(later_s, tuning) == is_recent
+        assert head.then(frame, head.index, CombinerInfo(), tuning).frames == [*frames * is_recent, frame]
+        assert head.header().is_crowded(later_s, tuning) == is_recent
 
 
 # Whether a copy is a prefix of the log
@@ -217,7 +217,7 @@ def test_only_the_disputed_rounds_of_a_later_recovery_make_a_copy_diverge():
 
 
 def head_of(frames):
-    return Head(frames[-1].position(STORE), Traffic(), frames, EMPTY).encode()
+    return Head(frames[-1].position(STORE), CombinerInfo(), frames, EMPTY).encode()
 
 
 def classify(body, held, store=STORE, is_damaged=False):

@@ -16,19 +16,23 @@ from typing import get_args
 import msgspec
 import pytest
 
+from bucketlog.checkout import turns
 from bucketlog.errors import LeaseHeld
 from bucketlog.jobs import keys, ledger, model
-from bucketlog.jobs.skills import Skills
-from bucketlog.leases import grants, inherited, observations, roster
-from bucketlog.local import database, pools, shelf, table
-from bucketlog.local.debts import Debts
-from bucketlog.local.state import State
-from bucketlog.log import turns
-from bucketlog.log.folder import Membership
+from bucketlog.jobs.capabilities import Capabilities
+from bucketlog.leases import election as roster
+from bucketlog.leases import grants, inherited, observations
+from bucketlog.local import machine_cache as pools
+from bucketlog.local import state_db as database
+from bucketlog.local import table
+from bucketlog.local import table_set as shelf
+from bucketlog.local.folder import Membership
+from bucketlog.local.state import CopyState
+from bucketlog.local.unapplied import UnappliedRounds
 from bucketlog.protocol import encoding, frames, head, index, manifest, names, proposals, records, segments
 from bucketlog.protocol.position import Position, genesis
+from bucketlog.transfer import workspace
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.importing import workspace
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -69,7 +73,9 @@ ATTEMPT = model.Attempt(
 )
 
 IN_MESSAGEPACK = {
-    "front": head.Front(position=AT, traffic=head.Traffic(combiner=b"c", crowd=1), poll_s=2.5, frames_bytes=3),
+    "front": head.HeadHeader(
+        position=AT, combining=head.CombinerInfo(combiner=b"c", crowd=1), poll_s=2.5, frames_bytes=3
+    ),
     "index": index.Index(
         lineages=[LINEAGE],
         snapshots=[SNAPSHOT],
@@ -88,9 +94,9 @@ IN_MESSAGEPACK = {
     "merge edit": index.MergeSegments(merged=SEGMENT),
     "settings edit": index.Configure(poll_s=1.5, history_s=2.5),
     "block": CHANGES,
-    "page": table.Page(last_keys=[b"k"], pointers=table.POINTER.pack(1, 2, 3), filter=b"f"),
+    "page": table.IndexPage(last_keys=[b"k"], pointers=table.POINTER.pack(1, 2, 3), filter=b"f"),
     "watchers": roster._Seats(seats=[roster._Seat(rank=1.5, refreshed_at=2.5)]),
-    "local state": State(
+    "local state": CopyState(
         position=AT,
         parts="p",
         runs="r",
@@ -109,7 +115,7 @@ IN_MESSAGEPACK = {
 }
 IN_JSON = {
     "grant": grants.Terms(token="t", last_round=1, ttl_s=2.5, holder="h", pid=3, granted_at=4.5),
-    "job": ledger.Stored(
+    "job": ledger.JobRecord(
         name="n",
         submitted_at=1.5,
         args=msgspec.Raw(b"[2]"),
@@ -121,8 +127,8 @@ IN_JSON = {
         excused=5,
         keep_until=6.5,
     ),
-    "claim": ledger.Claim(runner="r", skills="s", started_at=1.5, attempts=2, keep_days=3.5),
-    "what a runner can do": Skills(jobs={"n": "q"}, queues=["u"]),
+    "claim": ledger.JobClaim(runner="r", skills="s", started_at=1.5, attempts=2, keep_days=3.5),
+    "what a runner can do": Capabilities(jobs={"n": "q"}, queues=["u"]),
     "store.json": Membership(url="u", store_id="s", is_joining=True),
     "inherited lease": inherited.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
     "deadline file": inherited.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
@@ -146,7 +152,7 @@ def exact_bytes():
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, len(verdict)]),
         "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
-        "job states": lines(*sorted(get_args(model.State))),
+        "job states": lines(*sorted(get_args(model.JobState))),
         "attempt outcomes": lines(*sorted(get_args(model.Outcome))),
         "id": proposals.new_id(1, 2, Random(0)),
         "hashes": lines(records.digest_bytes(records.record_hash(b"k", b"1", 2)), frames.key_mark(b"k")),
@@ -229,7 +235,7 @@ async def names_in_use(world):
             async with a.db.lease("deploy", wait=0):
                 pass
     await asyncio.sleep(30)
-    Debts(folder := a.machine.path / ".bucketlog").add(10**6)
+    UnappliedRounds(folder := a.machine.path / ".bucketlog").add(10**6)
     paths = {re.sub("[0-9a-f]{32}", "HEX", str(path.relative_to(folder))) for path in folder.rglob("*")}
     with closing(sqlite3.connect(folder / "state/state.db")) as connection:
         query = "SELECT m.name || '.' || c.name FROM sqlite_master m, pragma_table_info(m.name) c"

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from bucketlog import write_ids
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.database import Database
-from bucketlog.protocol.head import HeadBytes, Traffic
+from bucketlog.local.state_db import StateDb
+from bucketlog.protocol.head import CombinerInfo, HeadBytes
+from bucketlog.resets import rewind
+from bucketlog.snapshots.folding import current
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.folding import current
-from bucketlog.upkeep.resets import rewind
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
@@ -118,7 +118,7 @@ async def test_a_timed_out_read_has_ended_when_its_caller_hears_of_it():
         a = await world.start("a", timeout=1)
         with pytest.raises(Unavailable):
             async with aclosing(never()) as items:
-                await a.db._checkout.patiently(anext(items))
+                await a.db._checkout.while_progressing(anext(items))
 
 
 @virtual
@@ -144,7 +144,9 @@ async def test_a_write_takes_the_lineage_that_another_process_brought_the_checko
         await one.db.put("k", 0)
         await other.db.put("k", 1)
         head = HeadBytes(world.bucket.read("head")).whole()
-        world.bucket.write("head", replace(head, traffic=Traffic(b"combiner")).encode())  # so that the write is posted
+        world.bucket.write(
+            "head", replace(head, combining=CombinerInfo(b"combiner")).encode()
+        )  # so that the write is posted
         await one.db.sync()
         rewound = await other.db.rewind(0)
         assert (await one.db.get("k")).lineage == rewound.lineage
@@ -250,7 +252,7 @@ async def test_a_read_that_fails_just_as_it_is_cancelled_leaves_no_stray_error()
             caller.cancel()
             raise Unavailable("The read failed.")
 
-        caller = a.spawn(a.db._checkout.patiently(fail()))
+        caller = a.spawn(a.db._checkout.while_progressing(fail()))
         await asyncio.wait([caller])
         assert caller.cancelled()
         caller = None
@@ -269,7 +271,7 @@ async def test_a_repair_replaces_a_database_whose_damage_only_a_write_meets():
         with closing(sqlite3.connect(database)) as connection:
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
-        with mock.patch.object(Database, "_is_damaged", return_value=False):  # as when SQLite's own check passes
+        with mock.patch.object(StateDb, "_is_damaged", return_value=False):  # as when SQLite's own check passes
             b = await world.start("b", follow=False, max_staleness=0)
             assert (await b.db.get("k")).value == 1
 

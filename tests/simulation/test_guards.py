@@ -8,17 +8,17 @@ import pytest
 from bucketlog.errors import Corrupt, Diverged
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.survey import survey
-from bucketlog.local import shelf
-from bucketlog.log.inbox import Inbox
-from bucketlog.log.sealing import Sealer
-from bucketlog.log.signals import Signal
+from bucketlog.local import table_set as shelf
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap
 from bucketlog.protocol.frames import Draft
-from bucketlog.protocol.head import Traffic
+from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.tasks import Signal
 from bucketlog.tuning import Tuning
+from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.sealing import Sealer
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -50,7 +50,7 @@ async def test_a_combiner_that_wakes_late_drops_the_posts_that_have_expired(paus
         post = Post(b"writer", world.bucket.time() + 5, [proposal])
         world.bucket.write(names.new_post(at.round, proposal.id, 1, Random(0)), post.encode(at))
         await asyncio.sleep(10 * paused_before_the_fetch)
-        inbox = Inbox(checkout.remote, at.store_id, RecentRounds(at), Signal())
+        inbox = Inbox(checkout.client, at.store_id, RecentRounds(at), Signal())
         await asyncio.sleep(1)
         assert inbox.a_waiting_writer() == (b"" if paused_before_the_fetch else b"writer")
         assert inbox.proposals() == ([] if paused_before_the_fetch else [proposal])
@@ -66,10 +66,12 @@ async def test_a_segment_is_listed_only_by_the_log_that_its_rounds_belong_to(is_
         start = await checkout.head()
         draft = Draft(start.position.lineage, start.position.commit, start.position.digest)
         ours, theirs = (
-            start.then(draft.frame(start.position, start.position.time + later_s), start.index, Traffic(), Tuning())
+            start.then(
+                draft.frame(start.position, start.position.time + later_s), start.index, CombinerInfo(), Tuning()
+            )
             for later_s in (1, 2)
         )
-        sealer = Sealer(checkout.remote)
+        sealer = Sealer(checkout.client)
         sealer.start_if_due(ours, due_bytes=1)
         await sealer.wait(None)
         listed = [segment.last_chain for segment in sealer.index_of(ours if is_same_log else theirs).segments]

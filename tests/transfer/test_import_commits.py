@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from transfer_helpers import TINY, contents, leftovers, lines_of, numbered
 
 from bucketlog import DiskError, LeaseLost, Unavailable
+from bucketlog.transfer import sorting
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.importing import sorting
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

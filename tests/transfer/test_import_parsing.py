@@ -13,8 +13,8 @@ from transfer_helpers import TINY, contents, leftovers, lines_of
 
 from bucketlog import InvalidInput
 from bucketlog.protocol.documents import MAX_KEY_BYTES, MAX_NESTING, MAX_VALUE_BYTES
+from bucketlog.transfer.source import MAX_LINE_BYTES
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.importing.source import MAX_LINE_BYTES
 from bucketlog_lab.simulation import run
 from bucketlog_lab.simulation.world import World
 

@@ -89,7 +89,7 @@ def test_a_failed_export_leaves_the_old_file(db, tmp_path, monkeypatch):
     db.put("k", 1)
     (folder := tmp_path / "out").mkdir()
     (path := folder / "all.jsonl").write_text("old")
-    monkeypatch.setattr("bucketlog.upkeep.exporting.sync", fail)
+    monkeypatch.setattr("bucketlog.transfer.exporting.sync", fail)
     with pytest.raises(DiskError, match="No space left"):
         db.export(path)
     assert path.read_text() == "old" and list(folder.iterdir()) == [path]

@@ -7,12 +7,12 @@ import pytest
 from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, fill, head_of, recover
 
+from bucketlog.maintenance.retention import plan_floor
 from bucketlog.protocol import names
-from bucketlog.protocol.head import Traffic, first_head
+from bucketlog.protocol.head import CombinerInfo, first_head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import genesis
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.maintenance.retention import plan_floor
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -95,7 +95,7 @@ async def test_dead_posts_wait_while_a_burst_is_under_way():
         dead = leave_post(world)
         await fill(a.db, 3)
         assert (await a.db.gc(dry_run=True)).objects == 1
-        world.bucket.write("head", replace(head_of(world), traffic=Traffic(b"combiner", crowd=100)).encode())
+        world.bucket.write("head", replace(head_of(world), combining=CombinerInfo(b"combiner", crowd=100)).encode())
         assert (await (await world.start("b", follow=False)).db.gc(dry_run=True)).objects == 0
         assert dead in world.bucket.objects
 

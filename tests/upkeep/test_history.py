@@ -8,7 +8,7 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
 import bucketlog
 from bucketlog import HistoryGone, InvalidInput
-from bucketlog.upkeep.events import Change, LineageChanged
+from bucketlog.history.events import Change, LineageChanged
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

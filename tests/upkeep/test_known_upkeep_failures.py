@@ -19,8 +19,8 @@ from upkeep_helpers import (
 )
 
 from bucketlog import Conflict, Corrupt, Diverged, JoinRefused, NotRestored, OutcomeUnknown, Unavailable
+from bucketlog.maintenance.merging import merge_segments
 from bucketlog.protocol import names
-from bucketlog.upkeep.maintenance.merging import merge_segments
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -6,9 +6,9 @@ import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, records, recover
 
 from bucketlog import Conflict, Corrupt, Diverged, HistoryGone, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.leases.acquisition import acquire
+from bucketlog.history.events import LineageChanged
+from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import user_lease
-from bucketlog.upkeep.events import LineageChanged
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

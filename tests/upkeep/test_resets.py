@@ -108,7 +108,7 @@ async def test_a_rewind_gets_past_a_combiner():
                     return
 
         writing = [node.spawn(write(node.db, node.name)) for node in writers]
-        await until(lambda: head_of(world).traffic.combiner and head_of(world).position.commit > 20)
+        await until(lambda: head_of(world).combining.combiner and head_of(world).position.commit > 20)
         rewound = await a.db.rewind(10)
         await asyncio.gather(*writing)
         expected = {key: entry for key, entry in saved.items() if not 10 < entry[1] < rewound.commit}
@@ -162,7 +162,7 @@ async def test_a_reset_that_cannot_read_what_others_wrote_meanwhile_writes_nothi
         await hold.reached()
         await fill(b.db, 120, prefix="other")
         await a.db.sync()
-        await a.env.offload(a.db._checkout.local.tidy)
+        await a.env.offload(a.db._checkout.local.compact)
         world.bucket.inject("hang", "GET", "lineages/", client="a")
         hold.release()
         with pytest.raises(Unavailable):

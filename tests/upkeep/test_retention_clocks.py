@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of
 
-from bucketlog.log.timekeeping import PROOF_S
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog.api.base import checkout_of
-from bucketlog.log.trail import Stretch, extend_trail, is_on_trail
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.names import TRAIL
+from bucketlog.replica.trail import Stretch, extend_trail, is_on_trail
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -28,14 +28,14 @@ class Trail:
 
     async def add(self, history, first, last):
         chains = [chain(history, round) for round in range(first, last + 1)]
-        await extend_trail(self._checkout.remote, self._checkout.store_id, Stretch.ending_at(last, chains))
+        await extend_trail(self._checkout.client, self._checkout.store_id, Stretch.ending_at(last, chains))
 
     async def says(self, history, round, snapshot_round):
         def at(history, round):
             return replace(self._head.position, round=round, chain=chain(history, round))
 
         index = replace(self._head.index, snapshots=[SnapshotRef("", at("a", snapshot_round), 0.0)])
-        return await is_on_trail(self._checkout.remote, replace(self._head, index=index), at(history, round))
+        return await is_on_trail(self._checkout.client, replace(self._head, index=index), at(history, round))
 
 
 @virtual

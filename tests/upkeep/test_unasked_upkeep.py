@@ -8,15 +8,15 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, joined_records, records, until
 
 from bucketlog import InvalidInput
+from bucketlog.maintenance.census import pace_for
+from bucketlog.maintenance.retention import unwanted_snapshots
+from bucketlog.maintenance.tiers import plan_merges
 from bucketlog.protocol import names
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.maintenance.census import pace_for
-from bucketlog.upkeep.maintenance.retention import unwanted_snapshots
-from bucketlog.upkeep.maintenance.tiers import plan_merges
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -11,9 +11,9 @@ from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.documents import encode_value
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.records import Changes
+from bucketlog.transfer.landing import Landing
+from bucketlog.transfer.workspace import Workspace
 from bucketlog.tuning import Tuning
-from bucketlog.upkeep.importing.landing import Landing
-from bucketlog.upkeep.importing.workspace import Workspace
 
 # Upkeep happens only when a test asks for it.
 ON_REQUEST = Tuning(

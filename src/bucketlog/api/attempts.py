@@ -7,15 +7,15 @@ from typing import Any
 from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout.turns import Turn, contended_key
 from bucketlog.errors import Conflict, Corrupt, InvalidInput, OutcomeUnknown
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.turns import Turn, contended_key
 from bucketlog.protocol.proposals import Request
 
 _CONFLICTS_BEFORE_QUEUEING = 2
 
 
-class Attempts:
+class TransactionRuns:
     def __init__(self, checkout: Checkout, save: Callable[[Request], Awaitable[Saved]], message: str) -> None:
         self._checkout = checkout
         self._save = save
@@ -74,7 +74,7 @@ class Attempts:
         try:
             await self._turn.take()
         except OutcomeUnknown as error:  # its id is the ticket's: `outcome` would call the transaction saved
-            raise self._checkout.remote.unavailable("queue for a contended key, so nothing was written") from error
+            raise self._checkout.client.unavailable("queue for a contended key, so nothing was written") from error
         self._give_up_at = self._checkout.env.now() + self._checkout.timeout_s
 
     async def _leave_queue(self) -> None:

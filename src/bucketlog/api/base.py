@@ -10,10 +10,10 @@ from functools import partial, wraps
 from queue import Empty, SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Error
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.commits import CLOSED
-from bucketlog.log.doubts import naming_writes
+from bucketlog.writer.commit import CLOSED
+from bucketlog.writer.doubts import naming_writes
 
 A = TypeVar("A")
 T = TypeVar("T")

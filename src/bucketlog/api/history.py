@@ -11,14 +11,14 @@ from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Record
 from bucketlog.api.streams import AsyncStream, Stream, blocking_stream
 from bucketlog.errors import Corrupt, InvalidInput
-from bucketlog.log.signals import retrieve_failure
+from bucketlog.history.events import Commit, Event
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_commit_number, require_limit
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
-from bucketlog.upkeep.events import Commit, Event
+from bucketlog.tasks import retrieve_failure
 
 if TYPE_CHECKING:
-    from bucketlog.upkeep.history.feed import Feed
+    from bucketlog.history.feed import Feed
 
 
 class AsyncWatch(AsyncStream[Event]):
@@ -114,7 +114,7 @@ class AsyncHistory(AsyncBase):
 
         A rewind or recovery comes as a `LineageChanged`. Raises `HistoryGone` rather than skip a change.
         """
-        from bucketlog.upkeep.history.feed import Feed
+        from bucketlog.history.feed import Feed
 
         checkout = self._checkout
         start = partial(Feed, checkout, key_range(prefix), through=through)
@@ -144,7 +144,7 @@ class AsyncHistory(AsyncBase):
 
         `after` gives every commit after that one, oldest first. `system` adds those that touch only leases and jobs.
         """
-        from bucketlog.upkeep.history.commits import CommitLog
+        from bucketlog.history.commits import CommitLog
 
         keys = key_range(prefix) if prefix else None
         if key is not None:
@@ -160,8 +160,8 @@ class AsyncHistory(AsyncBase):
 
     async def get_at(self, key: str, commit: int) -> Record:
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
-        from bucketlog.upkeep.history.past import entry_at, lineage_at
-        from bucketlog.upkeep.history.reading import replanning
+        from bucketlog.history.past import entry_at, lineage_at
+        from bucketlog.history.reading import replanning
 
         checkout, encoded_key = self._checkout, encode_key(key)
         require_commit_number(commit, "commit")

@@ -15,7 +15,7 @@ from bucketlog.protocol.documents import require_limit
 if TYPE_CHECKING:
     from bucketlog.jobs.control import WorkControl
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
-    from bucketlog.jobs.management import Change
+    from bucketlog.jobs.manage import JobEdit
     from bucketlog.jobs.model import Job, Submission, WorkEvent, WorkReport
 
 
@@ -46,7 +46,8 @@ class AsyncJobLedger:
         """The same id is the same job: if the ledger holds it, this returns it and writes nothing."""
         from msgspec.structs import replace
 
-        from bucketlog.jobs import ledger, submissions
+        from bucketlog.jobs import ledger
+        from bucketlog.jobs import submit as submissions
 
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
@@ -59,7 +60,7 @@ class AsyncJobLedger:
             except Conflict:
                 max_staleness = 0
             else:
-                return replace(ledger.Entry(id, jobs[id], saved.commit).show(checkout.remote.time()), created=True)
+                return replace(ledger.JobEntry(id, jobs[id], saved.commit).show(checkout.client.time()), created=True)
         # It may be pruned between the two reads.
         return await self._load(id) or await self.submit(name, id, args, queue=queue, priority=priority, delay=delay)
 
@@ -67,11 +68,11 @@ class AsyncJobLedger:
         self, state: str | None = None, name: str | None = None, limit: int | None = None
     ) -> builtins.list[Job]:
         """Oldest first. A limit keeps the newest."""
-        from bucketlog.jobs.management import list_jobs, read_whole_ledger
+        from bucketlog.jobs.manage import list_jobs, read_whole_ledger
 
         checkout = self._database._checkout
         require_limit(limit)
-        now, max_staleness = checkout.remote.time, self._database._max_staleness
+        now, max_staleness = checkout.client.time, self._database._max_staleness
         return await read_whole_ledger(checkout, lambda view: list_jobs(view, state, name, limit, now()), max_staleness)
 
     async def show(self, id: str) -> Job | None:
@@ -89,7 +90,7 @@ class AsyncJobLedger:
         checkout = self._database._checkout
         model.require_id(id)
         entry = await checkout.read(lambda view: ledger.load(view, id), self._database._max_staleness)
-        return entry.show(checkout.remote.time()) if entry else None
+        return entry.show(checkout.client.time()) if entry else None
 
     async def wait(self, id: str, timeout: float | None = None) -> Job | None:
         """The job once it has ended, or as it stands after the timeout."""
@@ -103,13 +104,13 @@ class AsyncJobLedger:
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""
-        from bucketlog.jobs.management import cancellation
+        from bucketlog.jobs.manage import cancellation
 
         return await self._change(id, cancellation)
 
     async def retry(self, id: str) -> Job | None:
         """Make a failed, lost or cancelled job pending again."""
-        from bucketlog.jobs.management import retrial
+        from bucketlog.jobs.manage import retrial
 
         checkout = self._database._checkout
         give_up_at = checkout.env.now() + checkout.timeout_s
@@ -123,7 +124,7 @@ class AsyncJobLedger:
             position = await checkout.wait_for_round(position.round, give_up_at - checkout.env.now())
         return job
 
-    async def _change(self, id: str, change: Change) -> Job | None:
+    async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import ledger, model
 
         checkout = self._database._checkout
@@ -131,13 +132,13 @@ class AsyncJobLedger:
         give_up_at = checkout.env.now() + checkout.timeout_s
         while checkout.env.now() < give_up_at:
             entry = await checkout.read(lambda view: ledger.load(view, id), 0)
-            if entry and (request := change(entry, checkout.remote.clock.latest())):
+            if entry and (request := change(entry, checkout.client.clock.latest())):
                 try:
                     await checkout.commit(request, ambient_fences(checkout))
                 except Conflict:
                     continue
                 entry = await checkout.read(lambda view: ledger.load(view, id), None)
-            return entry.show(checkout.remote.time()) if entry else None
+            return entry.show(checkout.client.time()) if entry else None
         raise Unavailable(f"The job {id!r} kept changing, so nothing was written. Try again.")
 
 

@@ -11,12 +11,12 @@ from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, LoopThread, blocking
 from bucketlog.api.writes import AsyncWrites, Writes
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, USER_LEASES, has_open_grants, user_lease
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.pending import Fence
 from bucketlog.protocol.documents import is_number
+from bucketlog.writer.pending import Fence
 
 if TYPE_CHECKING:
     from bucketlog.leases import holder
@@ -36,7 +36,7 @@ class LeaseInfo(Struct, frozen=True):
 
 
 class _Held:
-    _lease: holder.Lease
+    _lease: holder.HeldLease
 
     @property
     def name(self) -> str:
@@ -63,7 +63,7 @@ class _Held:
 class AsyncLease(_Held, AsyncWrites):
     """Its writes are saved only while the lease is held, whichever task makes them."""
 
-    def __init__(self, checkout: Checkout, lease: holder.Lease) -> None:
+    def __init__(self, checkout: Checkout, lease: holder.HeldLease) -> None:
         super().__init__(checkout, 0)
         self._lease = lease
 
@@ -138,12 +138,12 @@ class AsyncLeases(AsyncBase):
         self, name: str, command: Sequence[str], ttl: float = DEFAULT_TTL_S, wait: float | None = None
     ) -> int:
         """What `bucketlog lock` does. It handles signals, so its event loop must be on the main thread."""
-        from bucketlog.leases.processes.locks import run_locked
+        from bucketlog.supervisor.locks import run_locked
 
         return await run_locked(self._checkout, user_lease(name), command, ttl, _wait_s(wait))
 
-    async def _acquire(self, name: str, ttl: float, wait: float | None) -> holder.Lease:
-        from bucketlog.leases.acquisition import acquire
+    async def _acquire(self, name: str, ttl: float, wait: float | None) -> holder.HeldLease:
+        from bucketlog.leases.acquire import acquire
 
         checkout = self._checkout
         return await acquire(checkout, user_lease(name), ttl, _wait_s(wait), fences=own_fences(checkout))
@@ -159,9 +159,9 @@ class Leases(BlockingBase):
         Entering raises unless the lease was acquired, and leaving raises `LeaseLost` if it was lost meanwhile.
         """
         checkout = self._inner._checkout
-        granted: list[holder.Lease] = []  # a signal may come between the grant and this thread's hearing of it
+        granted: list[holder.HeldLease] = []  # a signal may come between the grant and this thread's hearing of it
 
-        async def acquire() -> holder.Lease:
+        async def acquire() -> holder.HeldLease:
             granted.append(lease := await self._inner._acquire(name, ttl, wait))
             return lease
 

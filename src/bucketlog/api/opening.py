@@ -12,14 +12,14 @@ from bucketlog.api.base import LoopThread
 from bucketlog.api.database import AsyncDatabase, Database
 from bucketlog.api.reads import Pending
 from bucketlog.api.results import Position
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
-from bucketlog.log.checkout import DEFAULT_TIMEOUT_S, Checkout
-from bucketlog.log.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
-from bucketlog.log.progress import Progress
-from bucketlog.log.remote import Remote
+from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
+from bucketlog.progress import Progress
 from bucketlog.protocol.documents import is_number
 
 T = TypeVar("T")
@@ -27,21 +27,21 @@ P = ParamSpec("P")
 Location = str | os.PathLike[str]
 
 
-class Connection(TypedDict, total=False):
+class ConnectionOptions(TypedDict, total=False):
     timeout: float  # seconds that a call may wait for the bucket
     environment: Environment  # clocks and randomness, for simulations
     bucket: Bucket  # in place of S3, for simulations
 
 
-async def init_async(url: str, path: Location = ".", **connection: Unpack[Connection]) -> Position:
+async def init_async(url: str, path: Location = ".", **connection: Unpack[ConnectionOptions]) -> Position:
     """Create a store, and make `path` a checkout of it."""
-    from bucketlog.log.membership import create_store, join_store
+    from bucketlog.checkout.join import create_store, join_store
 
     shadow_outer_checkout(folder := _folder(path))
-    async with _connected(url, connection) as remote:
-        await create_store(remote, folder)
+    async with _connected(url, connection) as client:
+        await create_store(client, folder)
         try:
-            return Position.of(await join_store(remote, folder))
+            return Position.of(await join_store(client, folder))
         except Error as error:
             advice = f"Run `bucketlog join {url}` to finish."
             raise Unfinished(
@@ -56,20 +56,20 @@ async def join_async(
     set_aside: bool = False,
     progress: Progress | None = None,
     limit_download: float | None = None,
-    **connection: Unpack[Connection],
+    **connection: Unpack[ConnectionOptions],
 ) -> Position:
     """Make `path` a current checkout of the store. Run again, it resumes.
 
     `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
     with the bytes restored so far, and in all. `limit_download` is in bytes a second.
     """
-    from bucketlog.log.membership import join_store
+    from bucketlog.checkout.join import join_store
 
     shadow_outer_checkout(folder := _folder(path))
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
-    async with _connected(url, connection) as remote:
-        joining = join_store(remote, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
+    async with _connected(url, connection) as client:
+        joining = join_store(client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
         return Position.of(await joining)
 
 
@@ -88,7 +88,7 @@ def open_async(
     *,
     follow: bool = True,
     poll_interval: float = 1.0,
-    **connection: Unpack[Connection],
+    **connection: Unpack[ConnectionOptions],
 ) -> Opening:
     """Open the checkout in or above `path`, and follow the log until it is closed, or nothing refers to it.
 
@@ -102,8 +102,8 @@ def open_async(
             require_positive(max_staleness, "max_staleness")
         require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(path)
-        remote = _remote(membership.url, connection)
-        checkout = Checkout(folder, bytes.fromhex(membership.store_id), remote)
+        client = _client(membership.url, connection)
+        checkout = Checkout(folder, bytes.fromhex(membership.store_id), client)
         checkout.follower.interval_s = poll_interval
         database = AsyncDatabase(checkout, max_staleness)
         if follow:
@@ -136,7 +136,7 @@ def open(
     *,
     follow: bool = True,
     poll_interval: float = 1.0,
-    **connection: Unpack[Connection],
+    **connection: Unpack[ConnectionOptions],
 ) -> Database:
     """The blocking form of `bucketlog.aio.open`."""
     opening = open_async(path, max_staleness, follow=follow, poll_interval=poll_interval, **connection)
@@ -149,12 +149,12 @@ def open(
 
 
 @asynccontextmanager
-async def _connected(url: str, connection: Connection) -> AsyncIterator[Remote]:
-    remote = _remote(url, connection)
+async def _connected(url: str, connection: ConnectionOptions) -> AsyncIterator[BucketClient]:
+    client = _client(url, connection)
     try:
-        yield remote
+        yield client
     finally:
-        await remote.bucket.close()
+        await client.bucket.close()
 
 
 def require_positive(number: object, name: str) -> None:
@@ -162,13 +162,13 @@ def require_positive(number: object, name: str) -> None:
         raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
 
 
-def _remote(url: str, connection: Connection) -> Remote:
-    for name in connection.keys() - Connection.__optional_keys__:
+def _client(url: str, connection: ConnectionOptions) -> BucketClient:
+    for name in connection.keys() - ConnectionOptions.__optional_keys__:
         raise TypeError(f"unexpected keyword argument {name!r}")
     require_positive(timeout := connection.get("timeout", DEFAULT_TIMEOUT_S), "timeout")
     env = connection.get("environment") or Environment()
     env.author()  # a bad one is refused before anything is written
-    return Remote(connection.get("bucket") or S3Bucket(url, env), env, timeout)
+    return BucketClient(connection.get("bucket") or S3Bucket(url, env), env, timeout)
 
 
 def _folder(path: Location) -> Path:

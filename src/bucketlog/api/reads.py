@@ -125,7 +125,7 @@ class Reads(BlockingBase):
     sync = blocking(AsyncReads.sync)
     follow = blocking_stream(AsyncReads.follow)
 
-    def _read(self, reader: Callable[[copy.View], T]) -> T:
+    def _read(self, reader: Callable[[copy.LocalView], T]) -> T:
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""
         self._thread.require_same_process()
         checkout, max_staleness = self._inner._checkout, self._inner._max_staleness

@@ -6,10 +6,10 @@ from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.errors import Diverged, Unavailable
-from bucketlog.log.kept import kept_copies
 from bucketlog.protocol.head import Head
+from bucketlog.replica.kept import kept_copies
 
-State = Literal["current", "offline", "unreachable", "diverged"]
+SyncState = Literal["current", "offline", "unreachable", "diverged"]
 
 
 class BucketStatus(Struct, frozen=True):
@@ -30,8 +30,8 @@ class BucketStatus(Struct, frozen=True):
             snapshot_bytes=newest.size,
             log_bytes=head.replay_bytes(),
             oldest_commit=index.snapshots[0].commit,
-            combining=bool(head.traffic.combiner),
-            writers=head.traffic.crowd,
+            combining=bool(head.combining.combiner),
+            writers=head.combining.crowd,
             poll_s=index.poll_s,
             history_s=index.history_s,
         )
@@ -43,7 +43,7 @@ class Status(Struct, frozen=True):
     digest: str
     url: str
     path: str
-    state: State
+    state: SyncState
     problem: str | None  # why it is unreachable or diverged
     confirmed_age_s: float | None  # since the bucket last confirmed the copy; None after a reboot or divergence
     changed_at: float  # Unix seconds, by the bucket's clock
@@ -61,7 +61,7 @@ class AsyncHealth(AsyncBase):
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
         checkout = self._checkout
-        state: State = "offline"
+        state: SyncState = "offline"
         bucket = problem = None
         if not offline:
             try:

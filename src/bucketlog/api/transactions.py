@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.results import Record
 from bucketlog.api.views import View
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict
-from bucketlog.log.checkout import Checkout
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value
 from bucketlog.protocol.numbers import add_numbers
@@ -16,7 +16,7 @@ from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import Writes
 
 if TYPE_CHECKING:
-    from bucketlog.jobs.submissions import NewJobs
+    from bucketlog.jobs.submit import NewJobs
 
 
 class Transaction:
@@ -80,7 +80,7 @@ class Transaction:
 
     def submit(self, name: str, id: str | None = None, args: Any = None, **options: Any) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""
-        from bucketlog.jobs.submissions import add_submission
+        from bucketlog.jobs.submit import add_submission
 
         return add_submission(self._checkout, self._jobs, {"name": name, "id": id, "args": args, **options})
 
@@ -97,7 +97,8 @@ class Transaction:
         request = Request(writes, expect=expect, ranges=self._ranges, message=message, lineage=lineage)
         if not self._jobs:
             return request
-        from bucketlog.jobs import ledger, submissions
+        from bucketlog.jobs import ledger
+        from bucketlog.jobs import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
         return ledger.joined(request, submissions.adding(self._view._view, self._jobs))

@@ -12,8 +12,8 @@ from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.views import View
 from bucketlog.errors import Diverged
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.log.doubts import naming_writes
 from bucketlog.protocol.documents import require_message
+from bucketlog.writer.doubts import naming_writes
 
 
 class Imported(Struct, frozen=True):
@@ -51,8 +51,8 @@ class AsyncTransfer(AsyncBase):
         "none". A repeated key is refused, unless `duplicates` is "last", which keeps the last record of each.
         `progress(step, done, total)` may be called on any thread; a total of 0 is unknown.
         """
-        from bucketlog.upkeep.importing.importer import Importer
-        from bucketlog.upkeep.importing.options import Options, format_of
+        from bucketlog.transfer.importer import Importer
+        from bucketlog.transfer.options import Options, format_of
 
         require_message(message)
         format = format_of(file, key) if format is None else format
@@ -64,9 +64,9 @@ class AsyncTransfer(AsyncBase):
 
     async def export(self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "") -> Exported:
         """Write the records of one commit as JSON Lines, in key order. A path is replaced only once they all are."""
-        from bucketlog.upkeep.exporting import replacing, write_lines
-        from bucketlog.upkeep.folding import stoppably
-        from bucketlog.upkeep.importing.source import require_binary
+        from bucketlog.snapshots.folding import in_thread
+        from bucketlog.transfer.exporting import replacing, write_lines
+        from bucketlog.transfer.source import require_binary
 
         checkout = self._checkout
         try:
@@ -84,7 +84,7 @@ class AsyncTransfer(AsyncBase):
             require_binary(file, "write")
             return write_lines(scan.raw_batches(), file, stop)
 
-        return Exported(scan.commit, scan.lineage, await stoppably(checkout, write))
+        return Exported(scan.commit, scan.lineage, await in_thread(checkout, write))
 
 
 class Transfer(BlockingBase):

@@ -5,17 +5,17 @@ import math
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Saved
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.progress import Progress
-from bucketlog.log.signals import stop, together
+from bucketlog.progress import Progress
 from bucketlog.protocol.documents import (
     is_number,
     require_commit_number,
     require_message,
 )
-from bucketlog.upkeep.reports import Collection, Snapshot, Verification
+from bucketlog.snapshots.reports import Collection, Snapshot, Verification
+from bucketlog.tasks import run_all, stop
 
 
 class AsyncUpkeep(AsyncBase):
@@ -23,7 +23,7 @@ class AsyncUpkeep(AsyncBase):
 
     async def snapshot(self, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
         """Publish the current records, so that joins start from them. `full` uploads even unchanged parts."""
-        from bucketlog.upkeep.maintenance.snapshots import take_snapshot
+        from bucketlog.maintenance.snapshots import take_snapshot
 
         return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
 
@@ -36,7 +36,7 @@ class AsyncUpkeep(AsyncBase):
         call gave `remember=True`. History begins at a snapshot, so more may be kept. A change of the setting is
         announced by a commit.
         """
-        from bucketlog.upkeep.maintenance.collection import collect
+        from bucketlog.maintenance.collection import collect
 
         if keep_history is None:
             if remember:
@@ -53,7 +53,7 @@ class AsyncUpkeep(AsyncBase):
 
     async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
         """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""
-        from bucketlog.upkeep.verification import verify_bucket, verify_checkout
+        from bucketlog.snapshots.verification import verify_bucket, verify_checkout
 
         return await (verify_bucket(self._checkout, progress) if bucket else verify_checkout(self._checkout))
 
@@ -63,13 +63,13 @@ class AsyncUpkeep(AsyncBase):
         Jobs that were submitted with the undone records are cancelled.
         """
         from bucketlog.jobs.rewinds import UndoneJobs
-        from bucketlog.upkeep.resets.rewind import rewind
+        from bucketlog.resets.rewind import rewind
 
         require_commit_number(to, "commit to rewind to")
         require_message(message)
         checkout = self._checkout
         return Saved.of(
-            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.remote.clock.latest))
+            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
         )
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
@@ -80,7 +80,7 @@ class AsyncUpkeep(AsyncBase):
         """
         if only_if_overdue:
             return await _keep_up_if_overdue(self._checkout)
-        from bucketlog.upkeep.maintenance.maintainer import keep_up
+        from bucketlog.maintenance.maintainer import keep_up
 
         return list(map(str, await keep_up(self._checkout, eager=True, fences=ambient_fences(self._checkout))))
 
@@ -97,18 +97,18 @@ class AsyncUpkeep(AsyncBase):
 
 async def _keep_up_the_store(checkout: Checkout) -> None:
     await asyncio.sleep(checkout.env.tuning.upkeep_check_s)  # so that a short script never pays for the imports
-    from bucketlog.upkeep.maintenance.census import Census
-    from bucketlog.upkeep.maintenance.maintainer import Maintainer
+    from bucketlog.maintenance.census import Census
+    from bucketlog.maintenance.maintainer import Maintainer
 
-    await together([Maintainer(checkout).run(), Census(checkout).run()])
+    await run_all([Maintainer(checkout).run(), Census(checkout).run()])
 
 
 async def _keep_up_if_overdue(checkout: Checkout) -> list[str]:
-    from bucketlog.upkeep.maintenance.chores import is_overdue
+    from bucketlog.maintenance.chores import is_overdue
 
     if not is_overdue(checkout):
         return []
-    from bucketlog.upkeep.maintenance.parting import keep_up_briefly
+    from bucketlog.maintenance.parting import keep_up_briefly
 
     return list(map(str, await keep_up_briefly(checkout)))
 

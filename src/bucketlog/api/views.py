@@ -17,7 +17,7 @@ T = TypeVar("T")
 _RECORDS_BETWEEN_PAUSES = 1024
 
 
-def read_record(view: copy.View, key: str, encoded_key: bytes) -> Record:
+def read_record(view: copy.LocalView, key: str, encoded_key: bytes) -> Record:
     position, entry = view.position, view.get(encoded_key)
     if entry is None:
         return Record(key, None, 0, position.commit, position.lineage.hex())
@@ -88,7 +88,7 @@ def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
 class View:
     """Shows one commit, however long it is read. Its reads are local and never wait."""
 
-    def __init__(self, view: copy.View, note_damage: Callable[[Corrupt], None]) -> None:
+    def __init__(self, view: copy.LocalView, note_damage: Callable[[Corrupt], None]) -> None:
         self.commit = view.position.commit
         self.lineage = view.position.lineage.hex()
         self._view = view

@@ -4,16 +4,16 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from bucketlog.api.attempts import Attempts
+from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking, call_plainly
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.log.pending import Fence
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request, parse_id
+from bucketlog.writer.pending import Fence
 
 if TYPE_CHECKING:
     from bucketlog.jobs.model import Submission
@@ -45,7 +45,7 @@ class AsyncWrites(AsyncBase):
         request = build_request(put, delete, expect, add, message)
         if submit is None:
             return await self._save(request)
-        from bucketlog.jobs.submissions import prepare, save_with
+        from bucketlog.jobs.submit import prepare, save_with
 
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 
@@ -54,7 +54,7 @@ class AsyncWrites(AsyncBase):
 
         It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
-        return await Attempts(self._checkout, self._save, message).run(function)
+        return await TransactionRuns(self._checkout, self._save, message).run(function)
 
     async def outcome(self, id: str) -> Outcome:
         """Settle a write whose outcome was unknown. If it is still undecided, this cancels it."""

@@ -12,12 +12,12 @@ from bucketlog.api.leases import LeaseInfo
 from bucketlog.api.status import Status
 from bucketlog.cli import gauges
 from bucketlog.errors import Error
+from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.management import latest_failures, read_whole_ledger
+from bucketlog.jobs.manage import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
-from bucketlog.local.copy import View
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.records import show_key
-from bucketlog.upkeep.events import Commit
 
 _KEPT = 100  # commits, jobs and errors
 _RATE_WINDOW_S = 10.0
@@ -63,30 +63,30 @@ class Activity(logging.Handler):
         self._samples: deque[tuple[float, int]] = deque()
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._note(record.getMessage(), self._checkout.remote.time())
+        self._note(record.getMessage(), self._checkout.client.time())
 
     async def picture(self) -> Picture:
-        remote = self._checkout.remote
-        failures, status = remote.failures, await self._db.status()
+        client = self._checkout.client
+        failures, status = client.failures, await self._db.status()
         open_leases = await self._checkout.read(gauges.open_leases, None)
         if status.problem:
-            self._note(status.problem, remote.time())
+            self._note(status.problem, client.time())
         else:
             try:
                 await self._read_commits(status.commit)
                 await self._read_leases(open_leases)
             except Error as error:
-                self._note(str(error), remote.time())
-            if remote.failures > failures:
-                self._note(f"A request failed{remote.reason()}.", remote.time())
+                self._note(str(error), client.time())
+            if client.failures > failures:
+                self._note(f"A request failed{client.reason()}.", client.time())
         unfinished, jobs = await self._checkout.read(self._read_jobs, None)
         self._note_failed([*jobs, *await self._read_failures(status.commit)])
         errors = [Trouble(time, message) for message, time in reversed(self._errors.items())]
         return Picture(
-            time=remote.time(),
+            time=client.time(),
             status=status,
             commits_per_s=self._rate(status.commit),
-            failed_requests=remote.failures,
+            failed_requests=client.failures,
             commits=self._commits,
             open_leases=open_leases,
             leases=self._leases,
@@ -115,8 +115,8 @@ class Activity(logging.Handler):
             self._leases = sorted(await self._db.leases(), key=lambda it: (it.state == "held", -it.generation))
             self._leases_seen = now, counts
 
-    def _read_jobs(self, view: View) -> tuple[dict[str, int], list[Job]]:
-        now = self._checkout.remote.time()
+    def _read_jobs(self, view: LocalView) -> tuple[dict[str, int], list[Job]]:
+        now = self._checkout.client.time()
         jobs = [entry.show(now) for id in self._job_ids if (entry := ledger.load(view, id))]
         return gauges.unfinished_jobs(view), jobs
 
@@ -125,11 +125,11 @@ class Activity(logging.Handler):
         now, (seen_at, seen_commit) = self._checkout.env.now(), self._failures_seen
         if commit == seen_commit or now - seen_at < _FAILURES_EVERY_S:
             return []
-        self._failures_seen, time = (now, commit), self._checkout.remote.time()
+        self._failures_seen, time = (now, commit), self._checkout.client.time()
         return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
 
     def _note_failed(self, jobs: list[Job]) -> None:
-        now = self._checkout.remote.time()
+        now = self._checkout.client.time()
         for job in jobs:
             for attempt in job.attempts[-1:]:
                 if attempt.outcome in ("failed", "timeout", "lost") or job.state == "lost":

@@ -10,7 +10,7 @@ from bucketlog.cli.interruption import run_until_interrupted
 from bucketlog.cli.parsing import Answered, parse
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error
-from bucketlog.log.doubts import write_ids
+from bucketlog.writer.doubts import write_ids
 
 
 def run(words: list[str]) -> int:

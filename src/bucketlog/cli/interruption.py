@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from bucketlog.cli.session import Session
-from bucketlog.log.doubts import naming_writes, write_ids
+from bucketlog.writer.doubts import naming_writes, write_ids
 
 _THREADS_WAIT_S = 1.0
 _NUDGE_S = 0.05

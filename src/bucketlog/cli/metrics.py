@@ -7,9 +7,9 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.cli import gauges, logs
 from bucketlog.errors import Error, InvalidInput
-from bucketlog.log.checkout import Checkout
 
 
 @contextmanager
@@ -46,7 +46,7 @@ class _Checkout(Collector):
         yield _gauge("awake", "1 while polling at full pace, because the checkout is read.", checkout.follower.is_awake)
         yield _gauge("combining", "1 while landing other writers' proposals.", checkout.writer.is_combining)
         yield _counter("head_requests", "Reads and swaps of head.", checkout.replica.last_sent)
-        yield _counter("failed_requests", "Requests for the log that gave no usable answer.", checkout.remote.failures)
+        yield _counter("failed_requests", "Requests for the log that gave no usable answer.", checkout.client.failures)
         if self._job_events is not None:
             events = CounterMetricFamily("bucketlog_job_events", "This runner's attempts.", labels=["event"])
             yield _labelled(events, self._job_events)

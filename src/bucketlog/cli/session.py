@@ -8,10 +8,10 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from bucketlog.api.base import checkout_of
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.opening import open_async
+from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.cli import readers, text
 from bucketlog.cli.console import Console
 from bucketlog.errors import Unavailable
-from bucketlog.log.checkout import DEFAULT_TIMEOUT_S, Checkout
 
 ABSENT = 3
 TIMED_OUT = 11
@@ -65,8 +65,8 @@ class Session:
         began_at = checkout.env.now()
 
         def explain_wait() -> None:
-            if checkout.replica.confirmed_at < began_at and not checkout.remote.progress:  # not just catching up
-                self.console.note(f"Still trying the bucket{checkout.remote.reason()}. {_OFFLINE_ADVICE}")
+            if checkout.replica.confirmed_at < began_at and not checkout.client.progress:  # not just catching up
+                self.console.note(f"Still trying the bucket{checkout.client.reason()}. {_OFFLINE_ADVICE}")
 
         timer = asyncio.get_running_loop().call_later(_QUIET_WAIT_S, explain_wait)
         try:

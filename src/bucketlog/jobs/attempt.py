@@ -10,23 +10,24 @@ from typing import Any, Final, TypeVar
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
-from bucketlog.jobs import keys, ledger, output, submissions
+from bucketlog.jobs import keys, ledger, output
+from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.custody import Custody, Standing
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor
-from bucketlog.jobs.ledger import Claim, Entry, Stored
+from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.tenure import Tenure
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.signals import stop
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import build_request, decode_value, require_transaction
 from bucketlog.protocol.proposals import Request
+from bucketlog.tasks import stop
 
 T = TypeVar("T")
 
@@ -38,7 +39,7 @@ _TAKEN: Final = "Its lease ended, and the job is no longer this runner's."
 class _Held(Struct):
     """A job that this runner is claiming or running."""
 
-    entry: Entry  # as it waited
+    entry: JobEntry  # as it waited
     definition: JobDefinition
     seat: bytes
     custody: Custody
@@ -101,7 +102,7 @@ class Attempts:
             with suppress(Corrupt):
                 record = self._checkout.local.view().get(keys.JOB + held.entry.id.encode())
                 if record and record[1] > held.seen_version:
-                    if ledger.decode(record[0], Stored).state == "cancelled":
+                    if ledger.decode(record[0], JobRecord).state == "cancelled":
                         held.interrupt("cancelled")
                     held.seen_version = record[1]
 
@@ -135,10 +136,12 @@ class Attempts:
         del self._held[seat]
         self._checkout.replica.changed.notify()
 
-    def _prepare(self, entry: Entry, seat: bytes) -> _Held:
+    def _prepare(self, entry: JobEntry, seat: bytes) -> _Held:
         definition = self._definitions[entry.stored.name]
-        started_at = round(max(self._checkout.remote.time(), entry.stored.submitted_at), 3)
-        claim = Claim(self._runner, self._readiness.skills.hash, started_at, definition.attempts, definition.keep_days)
+        started_at = round(max(self._checkout.client.time(), entry.stored.submitted_at), 3)
+        claim = JobClaim(
+            self._runner, self._readiness.skills.hash, started_at, definition.attempts, definition.keep_days
+        )
         return _Held(entry, definition, seat, Custody(self._checkout, entry, claim, self._ttl_s), entry.version)
 
     async def _see_through(self, held: _Held) -> None:
@@ -251,9 +254,9 @@ class Attempts:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
         custody = held.custody
 
-        async def completion(standing: Standing) -> tuple[Stored, Request]:
+        async def completion(standing: Standing) -> tuple[JobRecord, Request]:
             await self._share_output(held)
-            now, is_cancelled = self._checkout.remote.clock.present(), standing.stored.state == "cancelled"
+            now, is_cancelled = self._checkout.client.clock.present(), standing.stored.state == "cancelled"
             attempt = custody.claim.attempt(
                 "cancelled" if is_cancelled else outcome,
                 now,
@@ -264,7 +267,7 @@ class Attempts:
             request = self._freeing_seat(held, f"job {held.entry.id}: {attempt.outcome}")
             if result and not is_cancelled:
                 request = ledger.joined(ledger.joined(result[0], submissions.adding(standing.view, result[1])), request)
-            return _after(standing.stored, attempt, held, now, self._checkout.remote.clock.latest()), request
+            return _after(standing.stored, attempt, held, now, self._checkout.client.clock.latest()), request
 
         stored = await custody.close(completion)
         recorded = filter(custody.is_mine, stored.attempts if stored else ())
@@ -280,7 +283,7 @@ class Attempts:
                 self._reporter.warn(f"The output of the job {held.entry.id!r} is not shared. {error}")
 
     async def _hand_back_unstarted(self, held: _Held) -> None:
-        async def unclaiming(standing: Standing) -> tuple[Stored, Request]:
+        async def unclaiming(standing: Standing) -> tuple[JobRecord, Request]:
             return standing.stored, self._freeing_seat(held, f"job {held.entry.id}: not started")
 
         await held.custody.close(unclaiming)
@@ -298,7 +301,7 @@ class Attempts:
             if not task.done():
                 await asyncio.wait([task], timeout=_FAREWELL_S)
             if not task.done():
-                raise self._checkout.remote.unavailable("reach the log before this runner ended")
+                raise self._checkout.client.unavailable("reach the log before this runner ended")
             return task.result()
         finally:
             await stop(task)
@@ -319,14 +322,14 @@ async def _race(work: Coroutine[Any, Any, T], rival: asyncio.Task[Any], timeout_
         await stop(task)
 
 
-def _waiting_entry(offer: Offer, view: View) -> Entry:
+def _waiting_entry(offer: Offer, view: LocalView) -> JobEntry:
     id, waiting = keys.waiting_id(offer.job), view.get(offer.job)
     if waiting and waiting[1] == offer.version and (entry := ledger.load(view, id)):
         return entry
     raise Conflict(f"The job {id!r} is no longer waiting.")
 
 
-def _after(stored: Stored, attempt: Attempt, held: _Held, now: float, kept_from: float) -> Stored:
+def _after(stored: JobRecord, attempt: Attempt, held: _Held, now: float, kept_from: float) -> JobRecord:
     definition = held.definition
     if attempt.outcome in ("lost", "stopped", "cancelled"):
         return replace(stored, spared=stored.spared + held.is_spared).abandoned(attempt, held.custody.claim, kept_from)

@@ -10,13 +10,13 @@ from itertools import chain
 from typing import Final
 
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.keys import Lane
-from bucketlog.jobs.skills import Skills
-from bucketlog.local.copy import LocalCopy, View
+from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Entry, prefix_end
 
-Change = tuple[bytes, bytes | None, int]
+LedgerChange = tuple[bytes, bytes | None, int]
 Waiting = tuple[Lane, int, float]  # lane, version, since when it has been due here
 Place = tuple[Lane, int]  # and the priority that it has here
 Seat = tuple[bytes, float]  # skills as stored, since when it has been idle here
@@ -34,13 +34,13 @@ _WAITING, _RUNNING, _IDLE, _MARK, _SKILLS, _GRANT, _JOB = (
 class Board:
     """Jobs and seats are in the order of the log. Jobs that this runner cannot do are left out."""
 
-    def __init__(self, skills: Skills, priorities: Mapping[str, int]) -> None:
+    def __init__(self, skills: Capabilities, priorities: Mapping[str, int]) -> None:
         self._priorities = priorities
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
         self.change_skills(skills)
         self._clear()
 
-    def change_skills(self, skills: Skills) -> None:
+    def change_skills(self, skills: Capabilities) -> None:
         """The next `catch_up` starts afresh."""
         self.skills = skills
         self.position: Position | None = None
@@ -55,7 +55,7 @@ class Board:
         self.marks: dict[bytes, Entry] = {}
         self.marks_changed = True
         self._stored_skills: dict[bytes, Entry] = {}
-        self._known_skills: dict[bytes, Skills] = {}
+        self._known_skills: dict[bytes, Capabilities] = {}
         self._levels: dict[int, dict[bytes, Waiting]] = {}  # due jobs by priority
         self._busiest_level: dict[bytes, Waiting] = {}  # the last one that was needed
         self._last_added: tuple[bytes, dict[bytes, Waiting], Waiting] = b"", {}, (("", None, None), 0, 0)
@@ -79,17 +79,17 @@ class Board:
 
     def unused_skills(self) -> list[tuple[bytes, int]]:
         used = [ledger.decode(hash, str) for hash, _ in self.seats.values()]
-        used += [ledger.decode(claim, ledger.Claim).skills for claim in self.running.values()]
+        used += [ledger.decode(claim, ledger.JobClaim).skills for claim in self.running.values()]
         kept = {keys.SKILLS + hash.encode() for hash in used}
         return [(key, version) for key, (_, version) in self._stored_skills.items() if key not in kept]
 
-    def skills_of(self, stored_hash: bytes) -> Skills | None:
+    def skills_of(self, stored_hash: bytes) -> Capabilities | None:
         if stored_hash not in self._known_skills:
             hash = ledger.decode(stored_hash, str)
             if hash == self.skills.hash:
                 self._known_skills[stored_hash] = self.skills
             elif stored := self._stored_skills.get(keys.SKILLS + hash.encode()):
-                self._known_skills[stored_hash] = ledger.decode(stored[0], Skills)
+                self._known_skills[stored_hash] = ledger.decode(stored[0], Capabilities)
         return self._known_skills.get(stored_hash)
 
     def catch_up(self, local: LocalCopy, now: float) -> None:
@@ -116,7 +116,7 @@ class Board:
                 del self._delayed[key]
                 self._add_due(key, place, version, now)
 
-    def _load(self, view: View, now: float) -> None:
+    def _load(self, view: LocalView, now: float) -> None:
         self._clear()
         prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.SKILLS
         rows = [row for prefix in prefixes for row in view.scan(prefix, prefix_end(prefix))]
@@ -130,7 +130,7 @@ class Board:
                     self.orphans[id] = now
         self.position = view.position
 
-    def _apply(self, changes: Iterable[Change], now: float) -> None:
+    def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
         seats, running, orphans = self.seats, self.running, self.orphans
         kind_bytes, grant_bytes = _KIND_BYTES, len(keys.GRANTS)

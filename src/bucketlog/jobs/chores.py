@@ -10,29 +10,29 @@ from typing import Any, Final
 
 from msgspec import Struct
 
+from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
+from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.management import read_whole_ledger
+from bucketlog.jobs.manage import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler
-from bucketlog.jobs.skills import Skills
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.timekeeping import MARGIN_S
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
 
 
-class Chore(Struct, frozen=True):
+class JobChore(Struct, frozen=True):
     do: Callable[[], Coroutine[Any, Any, None]]
     due_at: float  # by this process's clock
     marks: list[bytes] = []  # of the schedules that are due
 
-    def suits(self, skills: Skills) -> bool:
+    def suits(self, skills: Capabilities) -> bool:
         return all(key.removeprefix(keys.MARK).decode() in skills.jobs for key in self.marks)
 
 
@@ -54,19 +54,19 @@ class Chores:
         self._board = board
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
-    def upcoming(self, now: float) -> Iterator[Chore]:
-        board, clock = self._board, self._checkout.remote.clock
-        yield Chore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
+    def upcoming(self, now: float) -> Iterator[JobChore]:
+        board, clock = self._board, self._checkout.client.clock
+        yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
         if board.orphans:
-            yield Chore(self.requeue_orphans, min(board.orphans.values()))
+            yield JobChore(self.requeue_orphans, min(board.orphans.values()))
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
         earliest, _ = clock.proven_bounds()
-        yield Chore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
+        yield JobChore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
 
     async def requeue_orphans(self) -> None:
-        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.remote.clock.latest()
+        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.client.clock.latest()
         request = Request()
         for entry in await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None):
             if entry and not entry.is_held:
@@ -76,7 +76,7 @@ class Chores:
 
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
-        checkout, (now, _) = self._checkout, self._checkout.remote.clock.proven_bounds()
+        checkout, (now, _) = self._checkout, self._checkout.client.clock.proven_bounds()
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         await checkout.commit(Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger"))
@@ -89,7 +89,7 @@ class Chores:
         await output.delete_shared_of_pruned(checkout)
 
 
-def _expired(view: View, now: float) -> list[Expectation]:
+def _expired(view: LocalView, now: float) -> list[Expectation]:
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
     old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
     return [(key, version) for key, version in old if not view.get(keys.RUNNING + key.removeprefix(keys.JOB))]

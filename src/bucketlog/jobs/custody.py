@@ -14,18 +14,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.ledger import Claim, Entry, Stored
+from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
-from bucketlog.leases.acquisition import obtain
+from bucketlog.leases.acquire import obtain
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
-from bucketlog.leases.heartbeats import Heartbeat
-from bucketlog.leases.holder import Lease
+from bucketlog.leases.heartbeat import Heartbeat
+from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 
 T = TypeVar("T")
@@ -41,19 +41,19 @@ class _TryAgain(Exception):
 class Standing(Struct, frozen=True):
     """A job whose attempt is still this runner's."""
 
-    view: View
-    entry: Entry
-    stored: Stored  # with no trace of the attempt
+    view: LocalView
+    entry: JobEntry
+    stored: JobRecord  # with no trace of the attempt
     grant: Grant | None
 
 
 class Custody:
     """Its calls ride out outages, for as long as they are not cancelled."""
 
-    lease: Lease  # the latest
+    lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started
 
-    def __init__(self, checkout: Checkout, entry: Entry, claim: Claim, ttl_s: float) -> None:
+    def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float) -> None:
         """`entry` is the job as it waited."""
         self._checkout = checkout
         self._ttl_s = ttl_s
@@ -81,14 +81,14 @@ class Custody:
         """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
         return await self._persist(self._try_to_regain, also=Conflict)
 
-    async def close(self, ending: Callable[[Standing], Awaitable[tuple[Stored, Request]]]) -> Stored | None:
+    async def close(self, ending: Callable[[Standing], Awaitable[tuple[JobRecord, Request]]]) -> JobRecord | None:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
         Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`.
         """
         refused: Request | None = None
 
-        async def try_to_close() -> Stored | None:
+        async def try_to_close() -> JobRecord | None:
             nonlocal refused
             if (standing := await self._read()) is None:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
@@ -113,7 +113,7 @@ class Custody:
     def _note_start(self) -> None:
         self.claim = replace(self.claim, first_generation=self.lease.generation)
 
-    async def _commit_end(self, standing: Standing, request: Request, stored: Stored) -> None:
+    async def _commit_end(self, standing: Standing, request: Request, stored: JobRecord) -> None:
         """A result needs a live lease, and so do others' writes that have borrowed its fence."""
         if not self.lease.is_lost and standing.grant == self.lease.grant:
             await self.lease.release(request)
@@ -142,7 +142,7 @@ class Custody:
             self.tenure.resume(self.lease)
         return True
 
-    async def _obtain(self, request: Request, replaces: Grant | None) -> Lease:
+    async def _obtain(self, request: Request, replaces: Grant | None) -> HeldLease:
         claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
         request = ledger.joined(request, claiming)
         return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, revoked=replaces)
@@ -158,7 +158,7 @@ class Custody:
             self._lineage = lineage
         return standing
 
-    def _standing(self, view: View) -> Standing | None:
+    def _standing(self, view: LocalView) -> Standing | None:
         if (entry := ledger.load(view, self.id)) is None:
             return None
         stored = entry.stored

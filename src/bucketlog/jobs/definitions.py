@@ -64,7 +64,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidInput(f'`missed` must be "latest", "all" or "skip", not {self.missed!r}.')
         if self.schedule is not None:
             from bucketlog.jobs.cron import require_schedule
-            from bucketlog.jobs.submissions import encode_args
+            from bucketlog.jobs.submit import encode_args
 
             require_schedule(self.schedule, self.timezone)
             encode_args(self.args)

@@ -19,13 +19,13 @@ from typing import Any, Final, TypeVar
 from msgspec import Struct
 
 from bucketlog import host
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
 from bucketlog.jobs.freezing import only_under_lease
 from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
 from bucketlog.leases.fences import fenced_by
 from bucketlog.leases.tenure import Tenure
-from bucketlog.log.checkout import Checkout
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_transaction
 
 T = TypeVar("T")
@@ -161,7 +161,7 @@ class Executor:
         pipe: tuple[int, int],
         result_file: Path,
     ) -> None:
-        from bucketlog.leases.processes.children import run_child
+        from bucketlog.supervisor.children import run_child
 
         env = {
             "BUCKETLOG_JOB_ID": job.id,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.jobs import keys
-from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, Outcome, State
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
@@ -19,13 +19,13 @@ T = TypeVar("T")
 DAY_S: Final = 86_400.0
 
 
-class Stored(Struct, frozen=True, omit_defaults=True):
+class JobRecord(Struct, frozen=True, omit_defaults=True):
     """A claim leaves it untouched, so "pending" here also stands for running."""
 
     name: str
     submitted_at: float
     args: msgspec.Raw = msgspec.Raw(b"null")
-    state: State = "pending"
+    state: JobState = "pending"
     queue: str | None = None
     priority: int | None = None
     due_at: float | None = None
@@ -41,21 +41,21 @@ class Stored(Struct, frozen=True, omit_defaults=True):
     def count(self, *outcomes: Outcome) -> int:
         return sum(attempt.outcome in outcomes for attempt in self.attempts[self.excused :])
 
-    def after(self, attempt: Attempt) -> "Stored":
+    def after(self, attempt: Attempt) -> "JobRecord":
         return replace(self, attempts=[*self.attempts, attempt], due_at=None)
 
-    def abandoned(self, attempt: Attempt, claim: "Claim", now: float) -> "Stored":
+    def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float) -> "JobRecord":
         """After an attempt that gave no verdict: pending again, unless it has used all of its `attempts`."""
         stored = self.after(attempt)
         if stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts:
             return stored.ended("lost", now, claim.keep_days)
         return stored
 
-    def ended(self, state: State, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "Stored":
+    def ended(self, state: JobState, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "JobRecord":
         return replace(self, state=state, due_at=None, keep_until=round(now + keep_days * DAY_S, 3))
 
 
-class Claim(Struct, frozen=True, array_like=True, gc=False):
+class JobClaim(Struct, frozen=True, array_like=True, gc=False):
     """It carries the definition's limits, so that anyone can settle the job if its runner vanishes."""
 
     runner: str
@@ -70,13 +70,13 @@ class Claim(Struct, frozen=True, array_like=True, gc=False):
         return Attempt(self.runner, self.first_generation, self.started_at, ended_at, outcome, **details)
 
 
-class Entry(Struct, frozen=True):
+class JobEntry(Struct, frozen=True):
     """One job at one position."""
 
     id: str
-    stored: Stored
+    stored: JobRecord
     version: int
-    claim: Claim | None = None
+    claim: JobClaim | None = None
     generation: int = 0
     grant: bytes | None = None  # its record; a claim whose grant has closed is an orphan
 
@@ -92,7 +92,7 @@ class Entry(Struct, frozen=True):
             raise RuntimeError("an attempt on a job that is not claimed")
         return self.claim.attempt(outcome, ended_at, **details)
 
-    def settled(self, now: float) -> Stored:
+    def settled(self, now: float) -> JobRecord:
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
             attempt = self.attempt("lost", now, error="Its lease ended before it finished.")
@@ -121,20 +121,20 @@ def decode(value: bytes, shape: type[T]) -> T:
         raise Corrupt(f"a record of the job ledger makes no sense: {error}") from None
 
 
-def load(state: records.State, id: str) -> Entry | None:
+def load(state: records.State, id: str) -> JobEntry | None:
     found = state.get(keys.JOB + id.encode())
-    return found and entry_of(state, id, decode(found[0], Stored), found[1])
+    return found and entry_of(state, id, decode(found[0], JobRecord), found[1])
 
 
-def entry_of(state: records.State, id: str, stored: Stored, version: int) -> Entry:
+def entry_of(state: records.State, id: str, stored: JobRecord, version: int) -> JobEntry:
     if stored.state not in ("pending", "cancelled") or (running := state.get(keys.running_key(id))) is None:
-        return Entry(id, stored, version)
-    claim, generation, grant = decode(running[0], Claim), running[1], state.get(keys.grant_key(id))
+        return JobEntry(id, stored, version)
+    claim, generation, grant = decode(running[0], JobClaim), running[1], state.get(keys.grant_key(id))
     claim = replace(claim, first_generation=claim.first_generation or generation)
-    return Entry(id, stored, version, claim, generation, grant[0] if grant and grant[1] == generation else None)
+    return JobEntry(id, stored, version, claim, generation, grant[0] if grant and grant[1] == generation else None)
 
 
-def store(id: str, stored: Stored, sequence: int = 0) -> dict[bytes, bytes | None]:
+def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | None]:
     """The writes that put an unclaimed job in the ledger. `sequence` orders the jobs of one commit."""
     changes: dict[bytes, bytes | None] = {keys.JOB + id.encode(): encode(stored)}
     if stored.state == "pending":
@@ -142,7 +142,7 @@ def store(id: str, stored: Stored, sequence: int = 0) -> dict[bytes, bytes | Non
     return changes
 
 
-def transition(entry: Entry, stored: Stored, message: str) -> Request:
+def transition(entry: JobEntry, stored: JobRecord, message: str) -> Request:
     """Replace the job and end any claim, if it is still as in `entry`. The caller closes its grant."""
     id, changes = entry.id.encode(), dict[bytes, bytes | None]()
     if entry.claim:
@@ -152,7 +152,7 @@ def transition(entry: Entry, stored: Stored, message: str) -> Request:
     return Request(writes_of(changes | store(entry.id, stored)), expect=entry.unchanged(), message=message)
 
 
-def taking_back(entry: Entry | None, now: float) -> Request:
+def taking_back(entry: JobEntry | None, now: float) -> Request:
     """Settles a claim whose grant has closed, or closes with this commit."""
     if entry is None or entry.claim is None:
         return Request()

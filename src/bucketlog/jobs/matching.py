@@ -29,7 +29,7 @@ class Offer(Struct, frozen=True):
     evicts: list[bytes]
 
 
-class Timing(Struct, frozen=True):
+class ClaimTiming(Struct, frozen=True):
     now: float
     patience_s: float  # how long a live runner may take to see a change and act on it
     in_touch_since: float  # time without news does not count as waiting
@@ -41,7 +41,7 @@ class Timing(Struct, frozen=True):
         return -math.inf
 
 
-def offers(board: Board, mine: Collection[bytes], timing: Timing, luck: float) -> list[Offer]:
+def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> list[Offer]:
     """What my seats should claim. `luck` is uniform in [0, 1)."""
     jobs = list(islice(board.due_jobs(), len(board.seats)))
     wanted = sum(seat in board.seats for seat in mine) if jobs else 0

@@ -8,7 +8,7 @@ from msgspec import Struct
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_text
 
-State = Literal["pending", "running", "done", "failed", "lost", "cancelled"]
+JobState = Literal["pending", "running", "done", "failed", "lost", "cancelled"]
 Outcome = Literal["running", "done", "failed", "timeout", "lost", "cancelled", "stopped"]
 
 DEFAULT_QUEUE: Final = "default"
@@ -41,7 +41,7 @@ class Job(Struct, frozen=True):
     id: str
     name: str
     args: Any
-    state: State
+    state: JobState
     queue: str | None  # None leaves it to the job's definition, as does a priority of None
     priority: int | None
     submitted_at: float

@@ -15,13 +15,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.jobs import keys
-from bucketlog.jobs.management import read_whole_ledger
+from bucketlog.jobs.manage import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
-from bucketlog.local.copy import View
+from bucketlog.local.copy import LocalView
 from bucketlog.local.disk import entries, replace_file
-from bucketlog.log.checkout import Checkout
 from bucketlog.protocol.records import prefix_end
 
 _SHARED: Final = "output/"
@@ -43,7 +43,7 @@ async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
 
 
 async def share(checkout: Checkout, generation: int, tail: Tail) -> None:
-    await checkout.remote.create(_key(tail.id, generation), msgspec.json.encode(tail))
+    await checkout.client.create(_key(tail.id, generation), msgspec.json.encode(tail))
 
 
 async def with_output(checkout: Checkout, job: Job) -> Job:
@@ -52,18 +52,18 @@ async def with_output(checkout: Checkout, job: Job) -> Job:
 
 
 async def delete_shared_of_pruned(checkout: Checkout) -> None:
-    listed = [found for entry in await checkout.remote.listing(_SHARED) if (found := _SHARED_KEY.fullmatch(entry.key))]
+    listed = [found for entry in await checkout.client.listing(_SHARED) if (found := _SHARED_KEY.fullmatch(entry.key))]
 
-    def pruned(view: View) -> list[str]:
+    def pruned(view: LocalView) -> list[str]:
         kept = {_hash(key.removeprefix(keys.JOB)) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB))}
         return [found[0] for found in listed if found[1] not in kept and int(found[2]) <= view.position.commit]
 
     if listed:
-        await checkout.remote.delete(await read_whole_ledger(checkout, pruned, None))
+        await checkout.client.delete(await read_whole_ledger(checkout, pruned, None))
 
 
 async def keep_deleting_local(checkout: Checkout) -> None:
-    def delete_pruned(view: View) -> None:
+    def delete_pruned(view: LocalView) -> None:
         for path in entries(_folder(checkout)):
             is_known = path.name.isdecimal() and int(path.name) <= view.position.commit
             if is_known and not ((tail := _read_local(path)) and view.get(keys.JOB + tail.id.encode())):
@@ -79,7 +79,7 @@ async def _filled(checkout: Checkout, id: str, attempt: Attempt) -> Attempt:
     tail = _read_local(_folder(checkout) / str(attempt.generation))
     if tail is None and attempt.is_output_shared:
         try:
-            tail = await checkout.remote.read(_key(id, attempt.generation), _decode)
+            tail = await checkout.client.read(_key(id, attempt.generation), _decode)
         except (Unavailable, Corrupt) as error:
             return replace(attempt, error=f"{attempt.error} Its output is unknown. {error}".lstrip())
     if tail is None or tail.id != id:

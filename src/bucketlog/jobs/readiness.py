@@ -6,12 +6,12 @@ from collections.abc import Mapping
 from typing import Final
 
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import CannotStart
+from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.requirements import require_startable
-from bucketlog.jobs.skills import Skills
-from bucketlog.log.checkout import Checkout
 
 _FIRST_LOOK_S: Final = 4.0
 _LONGEST_LOOK_S: Final = 300.0
@@ -19,7 +19,7 @@ _LONGEST_LOOK_S: Final = 300.0
 
 class Readiness:
     def __init__(
-        self, checkout: Checkout, definitions: Mapping[str, JobDefinition], skills: Skills, reporter: Reporter
+        self, checkout: Checkout, definitions: Mapping[str, JobDefinition], skills: Capabilities, reporter: Reporter
     ) -> None:
         self._checkout = checkout
         self._definitions = definitions
@@ -69,4 +69,4 @@ class Readiness:
 
     def _update_skills(self) -> None:
         jobs = {name: queue for name, queue in self._all_skills.jobs.items() if name not in self._aside_until}
-        self.skills = Skills(jobs, self._all_skills.queues)
+        self.skills = Capabilities(jobs, self._all_skills.queues)

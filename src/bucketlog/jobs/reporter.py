@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from bucketlog.bucket.client import logger
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.jobs.model import WorkEvent, WorkReport
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import logger
 
 Listener = Callable[[WorkEvent], object]
 

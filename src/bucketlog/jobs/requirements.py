@@ -17,11 +17,11 @@ from itertools import dropwhile
 from pathlib import Path
 from typing import Final
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.leases.folder import leases_folder
 from bucketlog.leases.inherited import inherited_fences
-from bucketlog.log.checkout import Checkout
 
 _PYTHON: Final = re.compile(r"(python|pypy)[\d.]*")
 # Each kind of interpreter, and those of its options that take no value and leave the next word the script.

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from bucketlog.errors import Conflict
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.management import cancellation
+from bucketlog.jobs.manage import cancellation
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Changes, State, Writes
 
@@ -21,7 +21,7 @@ class UndoneJobs:
         with_records = {commit for key, commit in zip(undone.keys, undone.versions, strict=True) if key < SYSTEM}
         for key, value, commit in zip(undone.keys, undone.values, undone.versions, strict=True):
             if value and commit in with_records and key.startswith(keys.JOB):
-                job = ledger.decode(value, ledger.Stored)
+                job = ledger.decode(value, ledger.JobRecord)
                 if job.state == "pending" and not job.attempts:
                     self._submitted_at[key.removeprefix(keys.JOB).decode()] = job.submitted_at
 

@@ -7,22 +7,22 @@ from contextlib import suppress
 from typing import Any, Final
 
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.attempt import Attempts
 from bucketlog.jobs.board import Board
-from bucketlog.jobs.chores import Chore, Chores
+from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.matching import Timing, offers
+from bucketlog.jobs.matching import ClaimTiming, offers
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.grants import RECOVERY
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.pacing import crowd_delay_s
-from bucketlog.log.signals import stop
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
+from bucketlog.tasks import stop
+from bucketlog.writer.pacing import crowd_delay_s
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
@@ -99,7 +99,7 @@ class Runner:
         in_line, absent = self._free_seats()
         if absent or not self._board.lists_skills(self._board.skills.hash):
             self._start(_JOINING, self._join_line)
-        wake_at = self._board.next_due_at - self._checkout.remote.clock.earliest() + timing.now
+        wake_at = self._board.next_due_at - self._checkout.client.clock.earliest() + timing.now
         if self._readiness.look_again_at <= timing.now:
             self._start(_LOOKING, self._readiness.look_again)
         else:
@@ -126,28 +126,28 @@ class Runner:
                 (in_line if place and place[0] == hash else absent).append(seat)
         return in_line, absent
 
-    def _catch_up(self) -> Timing:
+    def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
         replica, status = checkout.replica, checkout.local.status()
         if self._board.skills is not self._readiness.skills:
             self._board.change_skills(self._readiness.skills)
         self._board.passed_over = self._attempts.unleased_ids()
         self._board.catch_up(checkout.local, now)
-        self._board.release_due(checkout.remote.clock.earliest(), now)
-        poll_s, crowd = (replica.front.poll_s, replica.front.traffic.crowd) if replica.front else (1.0, 0)
+        self._board.release_due(checkout.client.clock.earliest(), now)
+        poll_s, crowd = (replica.header.poll_s, replica.header.combining.crowd) if replica.header else (1.0, 0)
         patience_s = (poll_s + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)) * replica.slowdown()
         if now - self._confirmed_at > 2 * patience_s:
             self._in_touch_since = now
         self._confirmed_at = max(replica.confirmed_at, (status and status.confirmed_at) or -math.inf)
-        return Timing(now, patience_s, self._in_touch_since)
+        return ClaimTiming(now, patience_s, self._in_touch_since)
 
-    def _has_come(self, turn_at: float, timing: Timing) -> bool:
+    def _has_come(self, turn_at: float, timing: ClaimTiming) -> bool:
         """Only a head read after the turn came shows that those ahead let it pass."""
         if self._confirmed_at < turn_at <= timing.now:
             self._start(_POLLING, self._checkout.sync)
         return turn_at <= self._confirmed_at
 
-    def _turn_at(self, chore: Chore, timing: Timing) -> float:
+    def _turn_at(self, chore: JobChore, timing: ClaimTiming) -> float:
         ahead: list[bytes] = []
         is_able: dict[bytes, bool] = {}
         for seat, hash in self._places():
@@ -165,7 +165,7 @@ class Runner:
         for seat, (hash, _) in self._board.seats.items():
             yield seat, hash
         for stored in self._board.running.values():
-            claim = ledger.decode(stored, ledger.Claim)
+            claim = ledger.decode(stored, ledger.JobClaim)
             yield keys.seat_key(claim.runner, 0), ledger.encode(claim.skills)
 
     async def _join_line(self) -> None:

@@ -6,13 +6,14 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
-from bucketlog.jobs import cron, marks, schedules, submissions
+from bucketlog.jobs import cron, marks, schedules
+from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import decode_value, require_commit_size
 
 Action = Literal["added", "changed", "removed", "paused", "resumed", "unchanged", "kept"]
@@ -49,8 +50,8 @@ class _Step(Struct, frozen=True):
 class Planner:
     """Works out changes at one position of the log."""
 
-    def __init__(self, checkout: Checkout, view: View) -> None:
-        clock = checkout.remote.clock
+    def __init__(self, checkout: Checkout, view: LocalView) -> None:
+        clock = checkout.client.clock
         self._view = view
         self._now, self._latest = clock.present(), clock.proven_bounds()[1]
 
@@ -123,7 +124,7 @@ async def change(
     while checkout.env.now() < give_up_at:
         steps = await checkout.read(lambda view: plan(Planner(checkout, view)), 0)
         savings = [step.entry.saving(step.after) for step in steps if step.after and step.after is not step.before]
-        request = schedules.together(savings, message)
+        request = schedules.run_all(savings, message)
         require_commit_size(len(request.writes.keys), request.writes.size())
         with suppress(Conflict):
             if savings and not dry_run:

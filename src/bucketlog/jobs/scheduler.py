@@ -7,16 +7,17 @@ from typing import Final
 
 from msgspec import Struct
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs import cron, ledger, marks, schedules, submissions
+from bucketlog.jobs import cron, ledger, marks, schedules
+from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import Stored
+from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.marks import Mark
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 
@@ -59,7 +60,7 @@ class Scheduler:
         self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
     ) -> None:
         self._checkout = checkout
-        self._clock = checkout.remote.clock
+        self._clock = checkout.client.clock
         self._board = board
         self._reporter = reporter
         self._followed = [
@@ -90,7 +91,7 @@ class Scheduler:
         elif (request := await self._checkout.read(self._due_request, None)).writes.keys:
             await self._checkout.commit(request)
 
-    def _due_request(self, view: View) -> Request:
+    def _due_request(self, view: LocalView) -> Request:
         now, latest = self._clock.earliest(), self._clock.proven_bounds()[1]
         started_at = now - (self._checkout.env.now() - self._started_at)
         jobs: submissions.NewJobs = {}
@@ -107,12 +108,12 @@ class Scheduler:
                 standing = Standing(standing.record, mark)
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
-                    jobs[id] = Stored(entry.name, round(now, 3), terms.args)
+                    jobs[id] = JobRecord(entry.name, round(now, 3), terms.args)
             requests.append(entry.saving(standing))
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:
                 break
-        return schedules.together([*requests, submissions.adding(view, jobs)], "submit scheduled jobs")
+        return schedules.run_all([*requests, submissions.adding(view, jobs)], "submit scheduled jobs")
 
     def _plan(self, now: float) -> None:
         differing = []

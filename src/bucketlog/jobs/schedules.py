@@ -7,11 +7,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.jobs import cron, keys, ledger, marks, submissions
+from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.jobs import cron, keys, ledger, marks
+from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.marks import Mark, OldMark
-from bucketlog.local.copy import View
-from bucketlog.log.timekeeping import MARGIN_S
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
@@ -113,7 +114,7 @@ class Entry(Struct, frozen=True):
     def marked(self, mark: records.Entry | None) -> "Entry":
         return Entry(self.name, self.record, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
-    def standing(self, view: View, record: Record, now: float, latest: float) -> Standing:
+    def standing(self, view: LocalView, record: Record, now: float, latest: float) -> Standing:
         """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
 
         `latest` is the latest that it can be, by any clock that is not disproved.
@@ -132,7 +133,7 @@ class Entry(Struct, frozen=True):
             changes[record_key(self.name)] = ledger.encode(standing.record)
         return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
 
-    def _after_old_mark(self, view: View, record: Record, mark: OldMark, now: float) -> Standing:
+    def _after_old_mark(self, view: LocalView, record: Record, mark: OldMark, now: float) -> Standing:
         terms = record.terms
         slot = _newest_slot(view, self.name, mark.through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
@@ -151,15 +152,15 @@ def record_key(name: str) -> bytes:
     return _RECORDS + name.encode()
 
 
-def load(view: View, name: str) -> Entry:
+def load(view: LocalView, name: str) -> Entry:
     return Entry.of(name, view.get(record_key(name)), view.get(mark_key(name)))
 
 
-def stored_names(view: View) -> Iterator[str]:
+def stored_names(view: LocalView) -> Iterator[str]:
     return (key.removeprefix(_RECORDS).decode() for key, _, _ in view.scan(_RECORDS, records.prefix_end(_RECORDS)))
 
 
-def together(requests: list[Request], message: str) -> Request:
+def run_all(requests: list[Request], message: str) -> Request:
     """As `ledger.joined`, in one pass for midnight's many names."""
     writes = records.Writes(
         [key for request in requests for key in request.writes.keys],
@@ -168,7 +169,7 @@ def together(requests: list[Request], message: str) -> Request:
     return Request(writes, expect=[each for request in requests for each in request.expect], message=message)
 
 
-def _newest_slot(view: View, name: str, through: int) -> int | None:
+def _newest_slot(view: LocalView, name: str, through: int) -> int | None:
     start, end = (keys.JOB + cron.slot_id(name, time).encode() for time in (0, through + 1))
     ids = (key.removeprefix(keys.JOB).decode() for key, _, _ in view.scan(start, end, reverse=True))
     return next((slot for id in ids if (slot := cron.slot_of(name, id)) is not None), None)

@@ -6,9 +6,11 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Final
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.attempt import Attempts
+from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
@@ -16,14 +18,12 @@ from bucketlog.jobs.model import DEFAULT_QUEUE, WorkEvent, WorkReport, require_l
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.runner import Runner
-from bucketlog.jobs.skills import Skills
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, require_ttl
 from bucketlog.leases.sweeper import Sweeper
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.commits import CLOSED
-from bucketlog.log.signals import stop
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
+from bucketlog.tasks import stop
+from bucketlog.writer.commit import CLOSED
 
 MAX_CONCURRENCY: Final = 1000
 
@@ -47,7 +47,7 @@ async def work(
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
-    skills = Skills({name: definitions[name].queue for name in sorted(definitions)}, served)
+    skills = Capabilities({name: definitions[name].queue for name in sorted(definitions)}, served)
     control = control or WorkControl()
 
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
@@ -57,11 +57,11 @@ async def work(
     attempts = Attempts(checkout, name, definitions, readiness, require_ttl(ttl), executor, control, reporter)
     seats = [keys.seat_key(name, number) for number in range(concurrency)]
 
-    def on_expiry(view: View, grant: Grant) -> Request | None:
+    def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         if not grant.name.startswith(JOB_LEASES):
             return None
         return ledger.taking_back(
-            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.remote.clock.latest()
+            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.client.clock.latest()
         )
 
     await checkout.sync()

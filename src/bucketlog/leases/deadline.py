@@ -11,7 +11,7 @@ from bucketlog.errors import LeaseLost
 from bucketlog.leases.grants import describe
 from bucketlog.leases.side_loop import call_on
 from bucketlog.leases.timing import Timing
-from bucketlog.log.signals import Signal
+from bucketlog.tasks import Signal
 
 GRANT_CLOSED: Final = "the log shows its grant closed"
 LOG_GONE: Final = "the bucket no longer holds the log that granted it"

@@ -5,8 +5,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.local.disk import replace_file
-from bucketlog.log.checkout import Checkout
 
 
 def leases_folder(checkout: Checkout) -> Path:

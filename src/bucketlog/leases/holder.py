@@ -2,15 +2,15 @@
 
 import asyncio
 
+from bucketlog.bucket.client import logger
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout, writes_under_way
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.deadline import GRANT_CLOSED, lease_lost
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, describe
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.settling import commit_and_settle
-from bucketlog.log.checkout import Checkout, writes_under_way
-from bucketlog.log.remote import logger
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 
@@ -19,7 +19,7 @@ _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
 
 
-class Lease:
+class HeldLease:
     """A `Fence`. End it with `release`, `finish` or `abandon`."""
 
     def __init__(self, checkout: Checkout, grant: Grant, renewal: Renewal) -> None:

@@ -9,12 +9,12 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.deadline import lease_lost
 from bucketlog.leases.folder import is_abandoned
 from bucketlog.leases.grants import lease_key
-from bucketlog.log.checkout import Checkout
 
 FENCES_VARIABLE: Final = "BUCKETLOG_FENCES"
 TOO_LATE: Final = "no renewal was confirmed in time"

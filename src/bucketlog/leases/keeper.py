@@ -13,16 +13,16 @@ from typing import Final
 
 from msgspec import Struct
 
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE
 from bucketlog.leases.grants import Grant, Terms
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.side_loop import SideLoop
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import REQUEST_TIMEOUT_S
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.position import Position
@@ -54,7 +54,7 @@ class Keeper:
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._env = checkout.env
-        self._side = SideLoop(checkout.remote)
+        self._side = SideLoop(checkout.client)
         self._renewals: dict[Renewal, _Kept | None] = {}  # None while the grant is pending; both loops use it
         self._is_wanted = asyncio.Event()
         checkout.in_background(self._follow_log()).add_done_callback(self._close)
@@ -165,12 +165,12 @@ class Keeper:
             if (fetched := await self._read_head(_FRONT_BYTES, timeout_s)) is None:
                 return
             head = None
-            if any(kept.lineage != fetched.front.position.lineage for kept in granted):
+            if any(kept.lineage != fetched.header.position.lineage for kept in granted):
                 if (fetched := await self._read_head(None, timeout_s)) is None:
                     return
                 head = fetched.whole()
             for kept in granted:
-                self._judge(kept, fetched.front.position, head, sent_at)
+                self._judge(kept, fetched.header.position, head, sent_at)
 
     async def _read_head(self, length: int | None, timeout_s: float) -> HeadBytes | None:
         reply = await self._side.bucket.get(names.HEAD, length=length, timeout_s=timeout_s)

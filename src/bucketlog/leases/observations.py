@@ -5,12 +5,12 @@ from contextlib import suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import CREATE
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.leases.folder import leases_folder, write_note
 from bucketlog.leases.grants import RECOVERY, Grant
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import logger
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.records import State, version_of
 

@@ -4,13 +4,13 @@ import asyncio
 
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import Deadline
 from bucketlog.leases.grants import Terms
-from bucketlog.leases.heartbeats import Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import Heartbeat, Renewed, Revoked
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.timing import Timing
-from bucketlog.log.checkout import Checkout
 
 _LATE_TIMER_S = 0.02
 _MOST_WAITS = 4

@@ -11,11 +11,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Final
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Error
+from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant
 from bucketlog.leases.observations import Observations
-from bucketlog.leases.roster import Roster
-from bucketlog.log.checkout import Checkout
 from bucketlog.protocol.proposals import new_id
 
 _OVERDUE_SHARE: Final = 0.45  # of the TTL, a third of which passes between renewals
@@ -30,7 +30,7 @@ _TICK_S: Final = 0.25
 class Reprieve:
     """It covers one unbroken spell of watching."""
 
-    def __init__(self, checkout: Checkout, observations: Observations, roster: Roster) -> None:
+    def __init__(self, checkout: Checkout, observations: Observations, roster: SweeperElection) -> None:
         self._checkout = checkout
         self._env = checkout.env
         self._observations = observations
@@ -51,14 +51,14 @@ class Reprieve:
     @contextmanager
     def timing(self) -> Iterator[None]:
         """Around requests that are retried. Time that they take with failures is a lapse."""
-        remote = self._checkout.remote
-        began_at, failures = self._env.now(), remote.failures
+        client = self._checkout.client
+        began_at, failures = self._env.now(), client.failures
         try:
             yield
         except Error:
             self._note_lapse(math.inf)
             raise
-        if remote.failures > failures:
+        if client.failures > failures:
             self._note_lapse(self._env.now() - began_at)
 
     def overdue_in_s(self, grant: Grant) -> float:

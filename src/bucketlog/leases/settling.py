@@ -4,11 +4,11 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict, HistoryGone, OutcomeUnknown
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.pending import Fence
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
+from bucketlog.writer.pending import Fence
 
 
 async def commit_and_settle(
@@ -28,7 +28,7 @@ async def commit_and_settle(
             decision = await _settle(checkout, unknown, keep_asking)
             if decision and decision.verdict is Verdict.COMMITTED:
                 return decision
-            raise checkout.remote.nothing_written() from unknown
+            raise checkout.client.nothing_written() from unknown
 
 
 async def _settle(checkout: Checkout, unknown: OutcomeUnknown, keep_asking: Callable[[], bool]) -> Decision | None:

@@ -8,10 +8,10 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any
 
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket, Unknown
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.log.remote import Remote
-from bucketlog.log.signals import Signal, stop
+from bucketlog.tasks import Signal, stop
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
@@ -65,16 +65,16 @@ os.register_at_fork(after_in_child=_short_turns.reset)
 class SideLoop:
     """Make and close it on the checkout's loop. A simulated bucket has only that loop, so there it is shared."""
 
-    def __init__(self, remote: Remote) -> None:
-        self._remote = remote
+    def __init__(self, client: BucketClient) -> None:
+        self._client = client
         self._home = self._loop = asyncio.get_running_loop()
         self._tasks: dict[Work, asyncio.Task[None]] = {}
         self._closed = asyncio.Event()
-        self.bucket: Bucket = remote.bucket
+        self.bucket: Bucket = client.bucket
         self.overslept = Signal()  # more time has passed than its timers counted
-        if isinstance(remote.bucket, S3Bucket):
-            self.bucket, self._loop = remote.bucket.twin(), asyncio.new_event_loop()
-            remote.env.start_thread("bucketlog leases", self._run)
+        if isinstance(client.bucket, S3Bucket):
+            self.bucket, self._loop = client.bucket.twin(), asyncio.new_event_loop()
+            client.env.start_thread("bucketlog leases", self._run)
 
     def start(self, work: Work) -> None:
         """Run `work` there, unless it is running."""
@@ -92,7 +92,7 @@ class SideLoop:
 
     def note_failure(self, what: str, failure: Unknown) -> None:
         """Nothing is logged from this loop, since a log handler may block."""
-        call_on(self._home, self._remote.note_failure, what, failure)
+        call_on(self._home, self._client.note_failure, what, failure)
 
     def _start(self, work: Work) -> None:
         async def run() -> None:

@@ -2,16 +2,16 @@
 
 from msgspec import Struct
 
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.leases.grants import Grant, open_grants
-from bucketlog.leases.heartbeats import Heartbeat
+from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.observations import Observations
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.names import HEARTBEATS, round_of
 
 
 class Survey(Struct):
-    view: View
+    view: LocalView
     grants: list[Grant]
     seem_revoked: list[Grant]  # by their size: only their bytes are evidence
     dead: list[str]  # heartbeats whose grant is not open and never can be
@@ -19,7 +19,7 @@ class Survey(Struct):
 
 async def survey(checkout: Checkout, observations: Observations) -> Survey:
     """Raises unless the listing is complete. A heartbeat that it lacks leaves what was observed as it is."""
-    listed = {entry.key: entry for entry in await checkout.remote.listing(HEARTBEATS)}
+    listed = {entry.key: entry for entry in await checkout.client.listing(HEARTBEATS)}
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
     revoked_size = Heartbeat(checkout, grants[0]).revoked_size if grants else 0
     seem_revoked = []
@@ -33,6 +33,6 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
     return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [])
 
 
-def _was_confirmed_lately(checkout: Checkout, view: View) -> bool:
+def _was_confirmed_lately(checkout: Checkout, view: LocalView) -> bool:
     """An older copy may be from before a `recover` and ahead in rounds: it would take the new grants for dead."""
     return view.status.age_s(checkout.env) < checkout.env.tuning.max_ttl_s

@@ -5,22 +5,22 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
+from bucketlog.bucket.client import logger
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Conflict, Error, LeaseLost
 from bucketlog.leases import grants
+from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import RECOVERY, Grant
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.reprieve import Reprieve
-from bucketlog.leases.roster import Roster
 from bucketlog.leases.survey import survey
-from bucketlog.leases.takeover import Finding, examine, revoke
-from bucketlog.local.copy import View
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.remote import logger
-from bucketlog.log.signals import stop
+from bucketlog.leases.takeover import Sighting, examine, revoke
+from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of
+from bucketlog.tasks import stop
 
-ExpiryHook = Callable[[View, Grant], Request | None]
+ExpiryHook = Callable[[LocalView, Grant], Request | None]
 
 _SHORTEST_SWEEP_S = 0.5
 _IDLE_LOOK_S = 1.0
@@ -30,7 +30,7 @@ _REVOCATIONS_AT_ONCE = 32
 async def delete_dead_heartbeats(checkout: Checkout) -> int:
     await checkout.sync()
     dead = (await survey(checkout, Observations(checkout))).dead
-    await checkout.remote.delete(dead)
+    await checkout.client.delete(dead)
     return len(dead)
 
 
@@ -46,7 +46,7 @@ class Sweeper:
         self._checkout = checkout
         self._on_expiry = on_expiry
         self._observations = Observations(checkout)
-        self._roster = Roster(checkout)
+        self._roster = SweeperElection(checkout)
         self._revocations = asyncio.Semaphore(_REVOCATIONS_AT_ONCE)
         self._expiring: dict[str, asyncio.Task[None]] = {}
         self._closed: list[str] = []  # heartbeats to delete
@@ -129,7 +129,7 @@ class Sweeper:
     async def _delete(self, dead: list[str]) -> None:
         closed, self._closed = self._closed, []
         with suppress(Error):  # a later survey finds them again
-            await self._checkout.remote.delete(list(dict.fromkeys(closed + dead)))
+            await self._checkout.client.delete(list(dict.fromkeys(closed + dead)))
 
     def _begin_expiry(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
         if grant.token not in self._expiring:
@@ -146,13 +146,13 @@ class Sweeper:
                 if not await checkout.read(grant.is_open, None) or reprieve.left_s(grant, seems_revoked) > 0:
                     return
                 finding = await (examine if seems_revoked else revoke)(checkout, grant, self._observations)
-            if finding is Finding.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
+            if finding is Sighting.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
                 await self._close(grant)
         except Error as error:
             logger.debug("could not expire %s: %s", grants.describe(grant.name), error)
 
     async def _close(self, grant: Grant) -> None:
-        def closing(view: View) -> Request | None:
+        def closing(view: LocalView) -> Request | None:
             if not grant.is_open(view):
                 return None
             return grants.closing(grant, self._on_expiry(view, grant) if self._on_expiry else None)

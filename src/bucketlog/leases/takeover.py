@@ -3,19 +3,19 @@
 import enum
 
 from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.leases.grants import Grant
-from bucketlog.leases.heartbeats import Damaged, Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import Damaged, Heartbeat, Renewed, Revoked
 from bucketlog.leases.observations import Observations
-from bucketlog.log.checkout import Checkout
 
 
-class Finding(enum.Enum):
+class Sighting(enum.Enum):
     HELD = enum.auto()  # its TTL has not been seen to pass
     REVOKED = enum.auto()  # anyone may close the grant or replace it
     UNKNOWN = enum.auto()
 
 
-async def examine(checkout: Checkout, grant: Grant, observations: Observations) -> Finding:
+async def examine(checkout: Checkout, grant: Grant, observations: Observations) -> Sighting:
     """Read the heartbeat, and revoke it if it has stood still for the TTL."""
     observations.of(grant)
     finding, may_revoke = await _read(checkout, grant, observations)
@@ -24,46 +24,46 @@ async def examine(checkout: Checkout, grant: Grant, observations: Observations) 
     return finding
 
 
-async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -> Finding:
+async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -> Sighting:
     """Test what was observed with a swap, which fails if the holder has renewed since."""
     if observations.time_left_s(grant) > 0:
-        return Finding.HELD
+        return Sighting.HELD
     reply = await Heartbeat(checkout, grant).revoke(observations.of(grant).etag)
     if isinstance(reply, Stored):
-        return Finding.REVOKED
-    checkout.remote.note_failure("revoke a lease", reply)
+        return Sighting.REVOKED
+    checkout.client.note_failure("revoke a lease", reply)
     if reply.hint is Hint.MISSING:  # perhaps deleted by hand after a renewal, so the wait starts again
         observations.note(grant, CREATE)
     elif reply.hint is Hint.RACED:
         finding, _ = await _read(checkout, grant, observations)
-        if finding is Finding.REVOKED or observations.time_left_s(grant) > 0:
+        if finding is Sighting.REVOKED or observations.time_left_s(grant) > 0:
             return finding
-    return Finding.UNKNOWN
+    return Sighting.UNKNOWN
 
 
 async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
     """Whether the bucket's clock says that a TTL has passed with no renewal. It is a reason to watch, and no more."""
-    stale_before = checkout.remote.time() - grant.ttl_s
+    stale_before = checkout.client.time() - grant.ttl_s
     if grant.granted_at >= stale_before:
         return False
     written_at = await Heartbeat(checkout, grant).written_at(if_absent=grant.granted_at)
     return written_at is not None and written_at < stale_before
 
 
-async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Finding, bool]:
+async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Sighting, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
     match await Heartbeat(checkout, grant).read():
         case Revoked():
-            return Finding.REVOKED, False
+            return Sighting.REVOKED, False
         case Renewed(etag):
             observations.note(grant, etag)
-            return Finding.HELD, True
+            return Sighting.HELD, True
         case Damaged(etag):
             observations.note(grant, etag)
-            checkout.remote.note_failure("read a lease", Unknown(Hint.FAILED, f"{grant.heartbeat} is damaged"))
-            return Finding.UNKNOWN, True
+            checkout.client.note_failure("read a lease", Unknown(Hint.FAILED, f"{grant.heartbeat} is damaged"))
+            return Sighting.UNKNOWN, True
         case Unknown(Hint.MISSING):  # as before a first renewal; the log is the evidence that it is held
-            return Finding.HELD, True
+            return Sighting.HELD, True
         case failure:
-            checkout.remote.note_failure("read a lease", failure)
-            return Finding.UNKNOWN, False
+            checkout.client.note_failure("read a lease", failure)
+            return Sighting.UNKNOWN, False

@@ -3,8 +3,8 @@
 import asyncio
 
 from bucketlog.leases.deadline import lease_lost
-from bucketlog.leases.holder import Lease
-from bucketlog.log.signals import Signal
+from bucketlog.leases.holder import HeldLease
+from bucketlog.tasks import Signal
 
 _SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
 
@@ -16,7 +16,7 @@ class Tenure:
     new lease, having proved that nobody else had one in between, or ends it.
     """
 
-    def __init__(self, lease: Lease) -> None:
+    def __init__(self, lease: HeldLease) -> None:
         self.lease = lease
         self.key = lease.key
         self.changed = Signal()  # it was resumed or ended
@@ -40,7 +40,7 @@ class Tenure:
             raise lease_lost(self.lease.name, self._ended_by)
         self.lease.check()
 
-    def resume(self, lease: Lease) -> None:
+    def resume(self, lease: HeldLease) -> None:
         self.lease = lease
         self.changed.notify()
 

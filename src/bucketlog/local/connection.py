@@ -16,7 +16,7 @@ from bucketlog.local.disk import damaged, unusable
 
 T = TypeVar("T")
 
-WAL_BYTES: Final = 1 << 20  # past this, `tidy` checkpoints, so that an append need not
+WAL_BYTES: Final = 1 << 20  # past this, `compact` checkpoints, so that an append need not
 
 _LOCK_WAIT_S: Final = 1.0
 _FORK_WAIT_S: Final = 5.0
@@ -37,7 +37,7 @@ class _ForkGate:
     """Closes every connection before a fork. A child would inherit SQLite's mutexes, and its idea of the file locks."""
 
     def __init__(self) -> None:
-        self.connections: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
+        self.connections: weakref.WeakValueDictionary[int, SqliteConnection] = weakref.WeakValueDictionary()
         self._inside: dict[object, int] = {}  # each call under way, and its thread
         self._forking = threading.RLock()
         self._is_shut = False
@@ -87,7 +87,7 @@ def create_database(path: Path, schema: str) -> None:
         raise unusable(path, error) from error
 
 
-class Connection:
+class SqliteConnection:
     """Opens lazily, and again if a repair has replaced the file.
 
     Each statement borrows a SQLite connection for itself. With a lock around a shared one, a signal handler that used

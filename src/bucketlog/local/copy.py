@@ -10,29 +10,29 @@ from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Diverged
-from bucketlog.local.database import STATE_FOLDER
-from bucketlog.local.debts import Debts
+from bucketlog.local.compaction import Compactor
 from bucketlog.local.digests import digest_of
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
+from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate, merge
-from bucketlog.local.pools import DOWNLOADS
 from bucketlog.local.runs import require_digest, tables_digest
-from bucketlog.local.shelf import SHELVES, Shelf, has_sealed_shelf
-from bucketlog.local.state import Confirmation, State, Status
+from bucketlog.local.state import Confirmation, CopyState, CopyStatus
+from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.stopping import Stopped
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
-from bucketlog.local.tidy import Tidier
-from bucketlog.local.view import Tables, View
+from bucketlog.local.unapplied import UnappliedRounds
+from bucketlog.local.view import LocalView, Tables
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END
 
-__all__ = ["Confirmation", "LocalCopy", "Status", "View"]
+__all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
 _ROUNDS_PER_WRITE: Final = 256  # bounds how long the database's lock is held
 
@@ -43,31 +43,31 @@ class LocalCopy:
         self.folder = folder.absolute()
         self.env = env
         self.files = Files(self.folder, env, store_id)
-        self.debts = Debts(self.folder)
-        self._tidier = Tidier(self.files, self._state)
+        self.unapplied = UnappliedRounds(self.folder)
+        self._compactor = Compactor(self.files, self._state)
         self._database = self.files.database
-        self._newest: tuple[State, View] | None = None
+        self._newest: tuple[CopyState, LocalView] | None = None
 
     def close(self) -> None:
-        """Views stay valid. A `tidy` or `folded_parts` in another thread stops soon."""
+        """Views stay valid. A `compact` or `folded_parts` in another thread stops soon."""
         self._newest = None
         self.files.close()
 
     def has_files(self) -> bool:
         """Whether there are records or a position here. An unfinished first restore leaves neither."""
         if not self._database.path.exists():
-            return has_sealed_shelf(self.folder) or bool(entries(self.folder / STATE_FOLDER))
+            return has_sealed_table_set(self.folder) or bool(entries(self.folder / STATE_FOLDER))
         try:
             return self._database.state() is not None
         except Corrupt:
             return True
 
-    def status(self) -> Status | None:
+    def status(self) -> CopyStatus | None:
         """None if the copy has never been restored."""
         state = self._state()
         return state.status(self.env.boot_id()) if state else None
 
-    def _state(self) -> State | None:
+    def _state(self) -> CopyState | None:
         state, newest = self._database.state(), self._newest
         if state:  # a process that no longer reads must not pin old files
             self.files.release_all_but(state)
@@ -75,13 +75,13 @@ class LocalCopy:
                 self._newest = None
         return state
 
-    def view(self) -> View:
+    def view(self) -> LocalView:
         newest = self._newest
         if newest and newest[0] is self._database.state():
             return newest[1]
         return self.files.consistently(self._view_of)
 
-    def _view_of(self, state: State) -> View:
+    def _view_of(self, state: CopyState) -> LocalView:
         newest = self._newest
         layers: Sequence[AnyLayer]
         if newest and newest[0].shelves == state.shelves and newest[0].position.round <= state.position.round:
@@ -91,7 +91,7 @@ class LocalCopy:
         added = Rounds()
         for rounds in self.files.tail(at, state.position):
             added.extend(rounds)
-        view = View(state.status(self.env.boot_id()), tables, with_rounds(layers, added))
+        view = LocalView(state.status(self.env.boot_id()), tables, with_rounds(layers, added))
         self._newest = state, view
         return view
 
@@ -112,8 +112,12 @@ class LocalCopy:
                 return
 
     def _advanced(
-        self, state: State, frames: Sequence[Frame], attachments: Mapping[str, bytes], confirmation: Confirmation | None
-    ) -> tuple[State, Rounds]:
+        self,
+        state: CopyState,
+        frames: Sequence[Frame],
+        attachments: Mapping[str, bytes],
+        confirmation: Confirmation | None,
+    ) -> tuple[CopyState, Rounds]:
         held, rounds = state.position, Rounds()
         if fresh := [frame for frame in frames if frame.round > held.round]:
             rounds = self._next_rounds(held, fresh, attachments)
@@ -139,7 +143,7 @@ class LocalCopy:
             raise ValueError("a reset is applied by a restore")
         return Rounds.of(fresh[:_ROUNDS_PER_WRITE], attachments)
 
-    def _require_in_history(self, state: State, position: Position, unsaved: Iterable[Frame] = ()) -> None:
+    def _require_in_history(self, state: CopyState, position: Position, unsaved: Iterable[Frame] = ()) -> None:
         """As far as the rounds still held can tell."""
         agrees = position.store_id == state.position.store_id
         if position.round == state.position.round:
@@ -198,20 +202,20 @@ class LocalCopy:
                     return None
         return found
 
-    def needs_tidying(self) -> bool:
+    def needs_compacting(self) -> bool:
         """Judged by the state as this process last saw it."""
         state = self._database.last_state or self._state()
-        return state is not None and self._tidier.is_due(state)
+        return state is not None and self._compactor.is_due(state)
 
-    def tidy(self, quick: bool = False) -> None:
+    def compact(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if self._state() and not self.files.closed.is_set():
-            self._tidier.tidy(quick, self._has_large_index())
+            self._compactor.compact(quick, self._has_large_index())
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""
         with suppress(Stopped):
-            self._tidier.purge(quick=False)
+            self._compactor.purge(quick=False)
 
     def _has_large_index(self) -> bool:
         newest = self._newest
@@ -221,7 +225,7 @@ class LocalCopy:
     def sweep(self) -> None:
         """Delete the files that neither the state nor any view needs."""
         if self._state():
-            self._tidier.sweep()
+            self._compactor.sweep()
 
     def check(self, thorough: bool, *, recount: bool = True) -> None:
         """Raises `Corrupt` unless the files are those that the state names, and add up to the position's digest.
@@ -240,13 +244,13 @@ class LocalCopy:
     def duplicate(self, folder: Path) -> Position:
         """Make a second copy there, which shares this one's tables. Gives the position at which it stands."""
 
-        def build(state: State) -> Position:
+        def build(state: CopyState) -> Position:
             tables, tail = self.files.tables(state), Rounds()
             for rounds in self.files.tail(state.base, state.position):
                 tail.extend(rounds)
             with closing(Files(folder, self.env)) as files:
-                parts, runs = files.new_shelf().seal(tables.parts), files.new_shelf().seal(tables.runs)
-                twin = State(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
+                parts, runs = files.new_table_set().seal(tables.parts), files.new_table_set().seal(tables.runs)
+                twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
                 files.database.create()
                 files.database.swap(None, twin, tail)
                 files.database.make_durable()
@@ -264,13 +268,13 @@ class LocalCopy:
                     sizes[stat.st_ino] = stat.st_size
         return sum(sizes.values())
 
-    def scratch(self) -> Shelf:
+    def scratch(self) -> TableSet:
         """A place to `write_run` on. It is deleted when no longer referenced, or swept after a crash."""
         self.sweep()
-        return self.files.new_shelf()
+        return self.files.new_table_set()
 
     def folded_parts(
-        self, view: View, imported: Sequence[Table] = (), stop: threading.Event | None = None
+        self, view: LocalView, imported: Sequence[Table] = (), stop: threading.Event | None = None
     ) -> list[Table]:
         """Slow. The view as parts alone, in key order. Their files stay while they are referenced.
 
@@ -278,20 +282,20 @@ class LocalCopy:
         uploaded again. `imported` are runs to lay over the view, the last winning. Their records have version 0,
         and `PartRef.at_version` gives the parts' digests once the commit number is known.
         """
-        shelf, stop = self.scratch(), stop or self.files.closed
-        tail = write_run(shelf, merge(layer.stream(b"", END) for layer in view.layers))
+        table_set, stop = self.scratch(), stop or self.files.closed
+        tail = write_run(table_set, merge(layer.stream(b"", END) for layer in view.layers))
         runs = [*view.tables.runs, *([tail] if tail else []), *imported]
-        parts = fold(shelf, Tables(view.tables.parts, runs), stop)
+        parts = fold(table_set, Tables(view.tables.parts, runs), stop)
         if not imported:
             require_digest(total_digest(part.ref for part in parts), view.position.digest)
         return parts
 
 
-def _holds_all(state: State, frames: Sequence[Frame]) -> bool:
+def _holds_all(state: CopyState, frames: Sequence[Frame]) -> bool:
     return not frames or state.position.round >= frames[-1].round
 
 
-def _check_files(files: Files, state: State, thorough: bool, recount: bool) -> None:
+def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool) -> None:
     tables = files.tables(state)
     changes = [rounds.changes() for rounds in files.tail(state.base, state.position) if recount]
     for table in *tables.parts, *tables.runs:
@@ -300,5 +304,5 @@ def _check_files(files: Files, state: State, thorough: bool, recount: bool) -> N
     if thorough:
         files.database.check()
     if recount:
-        view = View(state.status(""), tables, with_changes([], concatenate(changes)))
+        view = LocalView(state.status(""), tables, with_changes([], concatenate(changes)))
         require_digest(digest_of(view), state.position.digest)

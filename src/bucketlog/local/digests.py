@@ -2,16 +2,16 @@
 
 from bucketlog.local.merge import newest_by_key
 from bucketlog.local.table_writer import records_digest
-from bucketlog.local.view import View
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import END, Changes, digest_bytes, record_hash
 
 
-def digest_of(view: View) -> bytes:
+def digest_of(view: LocalView) -> bytes:
     """Slow: it reads every record."""
     return digest_bytes(sum(map(records_digest, view.stream(b"", END))))
 
 
-def digest_after(view: View, digest_before: bytes, changes: Changes) -> bytes:
+def digest_after(view: LocalView, digest_before: bytes, changes: Changes) -> bytes:
     """What the digest becomes when the changes are applied to the view's records."""
     total, changes = int.from_bytes(digest_before), newest_by_key(changes)
     olds = view.get_many(changes.keys)

@@ -7,11 +7,11 @@ from typing import TypeVar
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
-from bucketlog.local.database import Database
 from bucketlog.local.disk import damaged
-from bucketlog.local.shelf import Shelf, open_shelf, sweep
-from bucketlog.local.state import State
+from bucketlog.local.state import CopyState
+from bucketlog.local.state_db import StateDb
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet, open_shelf, sweep
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
 from bucketlog.protocol.position import Position
@@ -23,7 +23,7 @@ class Files:
     def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
         self.folder = folder
         self.env = env
-        self.database = Database(folder, env, store_id)
+        self.database = StateDb(folder, env, store_id)
         self.closed = threading.Event()
         self._open: dict[str, list[Table]] = {}  # replaced, never changed, so that threads need no lock
 
@@ -32,13 +32,13 @@ class Files:
         self._open = {}
         self.database.close()
 
-    def state(self) -> State:
+    def state(self) -> CopyState:
         state = self.database.state()
         if state is None:
             raise NotRestored(f"{self.folder} has never finished a restore. Run `bucketlog join`.")
         return state
 
-    def consistently(self, read: Callable[[State], T]) -> T:
+    def consistently(self, read: Callable[[CopyState], T]) -> T:
         """Something missing is damage only if the state still names it."""
         state = self.state()
         while True:
@@ -50,14 +50,14 @@ class Files:
                     self._open = {}
                     raise
 
-    def tables(self, state: State) -> Tables:
+    def tables(self, state: CopyState) -> Tables:
         known = self._open
         self._open = opened = {
             name: known[name] if name in known else open_shelf(self.folder, name, self.env) for name in state.shelves
         }
         return Tables(opened[state.parts], opened[state.runs])
 
-    def release_all_but(self, state: State) -> None:
+    def release_all_but(self, state: CopyState) -> None:
         if self._open and (*self._open,) != state.shelves:
             self._open = {name: tables for name, tables in self._open.items() if name in state.shelves}
 
@@ -74,8 +74,8 @@ class Files:
         if after != through:
             raise damaged(f"{self.database.path} lacks some of the rounds up to {through.round}")
 
-    def new_shelf(self) -> Shelf:
-        return Shelf.create(self.folder, self.env)
+    def new_table_set(self) -> TableSet:
+        return TableSet.create(self.folder, self.env)
 
     def sweep(self) -> bool:
         """False if some old files are still in use."""

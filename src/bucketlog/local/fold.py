@@ -6,9 +6,9 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from bucketlog.local.merge import merge, without_deletions
-from bucketlog.local.shelf import Shelf
 from bucketlog.local.stopping import until
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_parts
 from bucketlog.local.view import Tables
 from bucketlog.protocol.manifest import PartRef
@@ -17,13 +17,13 @@ from bucketlog.protocol.records import END, SYSTEM
 KeyRange = tuple[bytes, bytes]
 
 
-def fold_range(shelf: Shelf, tables: Tables, keys: KeyRange, stop: threading.Event) -> list[PartRef]:
-    return write_parts(shelf, without_deletions(until(stop, merge(tables.streams(*keys)))))
+def fold_range(table_set: TableSet, tables: Tables, keys: KeyRange, stop: threading.Event) -> list[PartRef]:
+    return write_parts(table_set, without_deletions(until(stop, merge(tables.streams(*keys)))))
 
 
-def fold(shelf: Shelf, tables: Tables, stop: threading.Event) -> list[Table]:
+def fold(table_set: TableSet, tables: Tables, stop: threading.Event) -> list[Table]:
     """Parts on `shelf` that hold what `tables` does. A part that no run touches keeps its file and its reference."""
-    tuning = shelf.env.tuning
+    tuning = table_set.env.tuning
     kept: list[Table] = []
     ranges: list[KeyRange] = []
     records = sum(run.ref.count for run in tables.runs)
@@ -40,10 +40,10 @@ def fold(shelf: Shelf, tables: Tables, stop: threading.Event) -> list[Table]:
     if records >= tuning.worker_records:
         from bucketlog.local.fold_workers import fold_in_workers
 
-        refs = fold_in_workers(shelf, tables, ranges, stop)
+        refs = fold_in_workers(table_set, tables, ranges, stop)
     else:
-        refs = [ref for keys in ranges for ref in fold_range(shelf, tables, keys, stop)]
-    return sorted([*shelf.take(kept), *(Table(shelf, ref) for ref in refs)], key=lambda part: part.ref.first)
+        refs = [ref for keys in ranges for ref in fold_range(table_set, tables, keys, stop)]
+    return sorted([*table_set.take(kept), *(Table(table_set, ref) for ref in refs)], key=lambda part: part.ref.first)
 
 
 def _neighbourhoods(parts: Sequence[Table], small_records: int) -> Iterator[tuple[KeyRange, list[Table]]]:

@@ -14,9 +14,9 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.fold import KeyRange, fold_range
-from bucketlog.local.shelf import Shelf
 from bucketlog.local.stopping import Stopped
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
 from bucketlog.local.view import Tables
 from bucketlog.local.workers import give_way, start_worker, worker_count, worker_died
 from bucketlog.protocol.encoding import pack, unpack
@@ -29,7 +29,7 @@ _Located = tuple[bytes, PartRef]  # with the path of its shelf
 
 class _Job(Struct):
     tuning: Tuning
-    shelf: bytes
+    table_set: bytes
     parts: list[_Located]
     runs: list[_Located]
     ranges: list[KeyRange]
@@ -41,14 +41,18 @@ class _Result(Struct):
     disk_error: str = ""
 
 
-def fold_in_workers(shelf: Shelf, tables: Tables, ranges: list[KeyRange], stop: threading.Event) -> list[PartRef]:
+def fold_in_workers(
+    table_set: TableSet, tables: Tables, ranges: list[KeyRange], stop: threading.Event
+) -> list[PartRef]:
     count = min(worker_count(), len(ranges))
     parts, runs = ([(bytes(table.path.parent), table.ref) for table in kind] for kind in (tables.parts, tables.runs))
     workers = []
-    with disk_errors(shelf.path), ExitStack() as cleanup:
+    with disk_errors(table_set.path), ExitStack() as cleanup:
         for number in range(count):
-            path = shelf.path / f"job-{number}"
-            path.write_bytes(pack(_Job(shelf.env.tuning, bytes(shelf.path), parts, runs, ranges[number::count])))
+            path = table_set.path / f"job-{number}"
+            path.write_bytes(
+                pack(_Job(table_set.env.tuning, bytes(table_set.path), parts, runs, ranges[number::count]))
+            )
             cleanup.callback(path.unlink)
             workers.append((start_worker(__name__, path, cleanup), path))
         return [ref for worker, path in workers for ref in _result(worker, path, stop)]
@@ -71,16 +75,16 @@ def _result(worker: "subprocess.Popen[bytes]", path: Path, stop: threading.Event
 def _work(job: _Job, stop: threading.Event) -> _Result:
     env = Environment(job.tuning)
 
-    def shelf_at(path: bytes) -> Shelf:
-        return Shelf(Path(os.fsdecode(path)), env)
+    def shelf_at(path: bytes) -> TableSet:
+        return TableSet(Path(os.fsdecode(path)), env)
 
     tables = Tables(*([Table(shelf_at(path), ref) for path, ref in kind] for kind in (job.parts, job.runs)))
-    shelf, result = shelf_at(job.shelf), _Result()
+    table_set, result = shelf_at(job.table_set), _Result()
     try:
         for keys in job.ranges:
-            for ref in fold_range(shelf, tables, keys, stop):
-                with disk_errors(shelf.path):
-                    sync(shelf.path_of(ref))  # now, while other workers compute
+            for ref in fold_range(table_set, tables, keys, stop):
+                with disk_errors(table_set.path):
+                    sync(table_set.path_of(ref))  # now, while other workers compute
                 result.parts.append(ref)
     except Corrupt as error:
         result.damage = str(error)

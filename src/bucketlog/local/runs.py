@@ -7,9 +7,9 @@ from typing import Final
 
 from bucketlog.local.disk import damaged
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
-from bucketlog.local.shelf import Shelf
 from bucketlog.local.stopping import until
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
@@ -36,21 +36,21 @@ def is_one_runful(change_count: int, expanded_bytes: int, tuning: Tuning) -> boo
     return change_count >= 2 * tuning.tail_changes or expanded_bytes >= 2 * tuning.tail_bytes
 
 
-def run_of(shelf: Shelf, rounds: Rounds, digest_before: bytes, beneath: Tables | None) -> list[Table]:
+def run_of(table_set: TableSet, rounds: Rounds, digest_before: bytes, beneath: Tables | None) -> list[Table]:
     """The rounds' changes as a run, or as none. Given the tables that it will lie on, it may be smaller."""
     changes = newest_by_key(rounds.changes())
     moved = digest_bytes(int.from_bytes(rounds.frames[-1].digest) - int.from_bytes(digest_before))
-    return _write(shelf, beneath, iter([changes] if changes.keys else []), len(changes.keys), moved)
+    return _write(table_set, beneath, iter([changes] if changes.keys else []), len(changes.keys), moved)
 
 
-def merged_run(shelf: Shelf, beneath: Tables, runs: Sequence[Table], stop: threading.Event) -> list[Table]:
+def merged_run(table_set: TableSet, beneath: Tables, runs: Sequence[Table], stop: threading.Event) -> list[Table]:
     stream = until(stop, merge(run.stream(b"", END) for run in runs))
-    return _write(shelf, beneath, stream, sum(run.ref.count for run in runs), total_digest(run.ref for run in runs))
+    return _write(table_set, beneath, stream, sum(run.ref.count for run in runs), total_digest(run.ref for run in runs))
 
 
-def _write(shelf: Shelf, beneath: Tables | None, stream: Stream, most_keys: int, moved: bytes) -> list[Table]:
+def _write(table_set: TableSet, beneath: Tables | None, stream: Stream, most_keys: int, moved: bytes) -> list[Table]:
     needed = _without_idle_deletions(beneath, stream) if beneath else stream
-    run = write_run(shelf, needed, filter_for=most_keys, digest=moved)
+    run = write_run(table_set, needed, filter_for=most_keys, digest=moved)
     if run is None:
         require_digest(bytes(16), moved)
     return [run] if run else []

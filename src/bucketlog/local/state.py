@@ -19,7 +19,7 @@ class Confirmation(Struct, frozen=True):
     history_round: int = 0  # where that head's history begins, if the reply said
 
 
-class Status(Struct, frozen=True):
+class CopyStatus(Struct, frozen=True):
     position: Position
     etag: str  # empty unless `head` had this ETag at this position
     confirmed_at: float | None  # the copy holds all that was saved before then; None unless stamped in this boot
@@ -32,7 +32,7 @@ class Status(Struct, frozen=True):
         return env.age_s(Moment(self.confirmed_at, self.confirmed_wall))
 
 
-class State(Struct, frozen=True, array_like=True, gc=False):
+class CopyState(Struct, frozen=True, array_like=True, gc=False):
     position: Position
     parts: str  # the names of two shelves
     runs: str
@@ -51,11 +51,11 @@ class State(Struct, frozen=True, array_like=True, gc=False):
     def shelves(self) -> tuple[str, str]:
         return self.parts, self.runs
 
-    def status(self, boot_id: str) -> Status:
+    def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
-        return Status(self.position, self.etag, confirmed_at, self.confirmed_wall)
+        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall)
 
-    def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "State":
+    def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "CopyState":
         """A copy that is behind the confirmed position learns nothing from it."""
         if confirmation is None or confirmation.position.round > self.position.round:
             return self

@@ -36,7 +36,7 @@ _BATCH_BYTES: Final = 256 << 10
 _HASH_CHUNK_BYTES: Final = 256 << 10
 
 
-class Page(Struct, array_like=True, gc=False):
+class IndexPage(Struct, array_like=True, gc=False):
     last_keys: list[bytes]  # of each child
     pointers: bytes
     filter: bytes = b""  # in the root of a run: a pointer to its Bloom filter
@@ -99,8 +99,8 @@ class Table:
         return data
 
     @lazy
-    def root(self) -> Page:
-        return unpack(self._follow(self.ref.root), Page)
+    def root(self) -> IndexPage:
+        return unpack(self._follow(self.ref.root), IndexPage)
 
     @lazy
     def filter(self) -> Words:
@@ -119,16 +119,16 @@ class Table:
         at = bisect_left(root.last_keys, key)
         if at == len(root.last_keys):
             return None
-        page = unpack(self._follow(root.pointers, at), Page)
+        page = unpack(self._follow(root.pointers, at), IndexPage)
         return self._decode(expand(self._follow(page.pointers, bisect_left(page.last_keys, key))))
 
     def _blocks(self, start: bytes, end: bytes, reverse: bool) -> Iterator[bytes]:
-        def children(page: Page) -> range:
+        def children(page: IndexPage) -> range:
             last = min(bisect_left(page.last_keys, end), len(page.last_keys) - 1)
             return range(bisect_left(page.last_keys, start), last + 1)[:: -1 if reverse else 1]
 
         for page_number in children(self.root):
-            page = unpack(self._follow(self.root.pointers, page_number), Page)
+            page = unpack(self._follow(self.root.pointers, page_number), IndexPage)
             for block_number in children(page):
                 yield expand(self._follow(page.pointers, block_number))
 

@@ -13,8 +13,8 @@ from zstandard import ZstdCompressor
 from bucketlog.local.bloom import FilterBuilder
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import Stream, concatenate, cut
-from bucketlog.local.shelf import Shelf
-from bucketlog.local.table import MAGIC, POINTER, Page, Table
+from bucketlog.local.table import MAGIC, POINTER, IndexPage, Table
+from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes, content_hash, digest_bytes, record_hash
@@ -81,11 +81,11 @@ def _encode(records: Changes, compressor: ZstdCompressor, hashed: bool) -> Itera
 
 
 class _File:
-    def __init__(self, shelf: Shelf) -> None:
-        self._shelf = shelf
+    def __init__(self, table_set: TableSet) -> None:
+        self._shelf = table_set
         self._hasher = xxh3_128()
         self._buffer = bytearray(MAGIC)
-        self.path = shelf.path / f"{shelf.env.random.randbytes(8).hex()}.partial"
+        self.path = table_set.path / f"{table_set.env.random.randbytes(8).hex()}.partial"
         self.size = len(MAGIC)
 
     def add(self, data: bytes) -> bytes:
@@ -107,18 +107,18 @@ class _File:
         return self._hasher.digest()
 
 
-def _write(shelf: Shelf, blocks: Iterable[_Block], filter: FilterBuilder | None = None) -> PartRef | None:
+def _write(table_set: TableSet, blocks: Iterable[_Block], filter: FilterBuilder | None = None) -> PartRef | None:
     blocks = iter(blocks)
     if (first := next(blocks, None)) is None:
         return None
     blocks = chain([first], blocks)
-    root = Page([], b"")
+    root = IndexPage([], b"")
     count = digest = imported = 0
-    with disk_errors(shelf.path):
-        file = _File(shelf)
+    with disk_errors(table_set.path):
+        file = _File(table_set)
         while True:
-            page = Page([], b"")
-            for block in islice(blocks, shelf.env.tuning.block_records):
+            page = IndexPage([], b"")
+            for block in islice(blocks, table_set.env.tuning.block_records):
                 page.last_keys.append(block.last)
                 page.pointers += file.add(block.data)
                 count, digest, imported = count + block.count, digest + block.digest, imported + block.imported
@@ -131,11 +131,11 @@ def _write(shelf: Shelf, blocks: Iterable[_Block], filter: FilterBuilder | None 
         pointer = file.add(pack(root))
         sums = digest_bytes(digest), digest_bytes(imported) if imported else b""
         ref = PartRef(file.flush(), file.size, pointer, first.first, root.last_keys[-1], count, *sums)
-        file.path.replace(shelf.path_of(ref))
+        file.path.replace(table_set.path_of(ref))
     return ref
 
 
-def write_run(shelf: Shelf, stream: Stream, *, filter_for: int = 0, digest: bytes = bytes(16)) -> Table | None:
+def write_run(table_set: TableSet, stream: Stream, *, filter_for: int = 0, digest: bytes = bytes(16)) -> Table | None:
     """One table of the whole stream, deletions included; None if it is empty.
 
     A run that will serve `get` needs a filter: give the most keys that it may hold.
@@ -148,14 +148,14 @@ def write_run(shelf: Shelf, stream: Stream, *, filter_for: int = 0, digest: byte
             filter.add(batch.keys)
             yield batch
 
-    blocks = _blocks(filtered() if filter_for else stream, shelf.env.tuning.block_records, hashed=False)
-    ref = _write(shelf, blocks, filter if filter_for else None)
-    return Table(shelf, replace(ref, digest=digest)) if ref else None
+    blocks = _blocks(filtered() if filter_for else stream, table_set.env.tuning.block_records, hashed=False)
+    ref = _write(table_set, blocks, filter if filter_for else None)
+    return Table(table_set, replace(ref, digest=digest)) if ref else None
 
 
-def write_parts(shelf: Shelf, stream: Stream) -> list[PartRef]:
+def write_parts(table_set: TableSet, stream: Stream) -> list[PartRef]:
     """Parts for a stream without deletions. The last may be half again as large, so that none is left tiny."""
-    tuning = shelf.env.tuning
+    tuning = table_set.env.tuning
     refs: list[PartRef | None] = []
     pending: list[_Block] = []
     fullness = 0.0
@@ -168,8 +168,8 @@ def write_parts(shelf: Shelf, stream: Stream) -> list[PartRef]:
         fullness += share(block)
         if fullness > 1.5:
             length = max(1, int(len(pending) / fullness))
-            refs.append(_write(shelf, pending[:length]))
+            refs.append(_write(table_set, pending[:length]))
             del pending[:length]
             fullness = sum(map(share, pending))
-    refs.append(_write(shelf, pending))
+    refs.append(_write(table_set, pending))
     return [ref for ref in refs if ref]

@@ -17,7 +17,7 @@ _FIRST_BATCH_RECORDS: Final = 32
 _BATCH_RECORDS: Final = 1024
 _OPENING_COST: Final = 16  # of decoding an empty frame. Costs are in units of indexing one change
 
-Change = tuple[bytes | None, int]  # a value, or None for a deletion, and its version
+Versioned = tuple[bytes | None, int]  # a value, or None for a deletion, and its version
 
 
 class Rounds(Struct):
@@ -50,11 +50,11 @@ class Rounds(Struct):
 class Layer:
     """Changes by key. Its contents never change, so views can share it."""
 
-    def __init__(self, entries: dict[bytes, Change]) -> None:
+    def __init__(self, entries: dict[bytes, Versioned]) -> None:
         self.entries = entries
         self.indexed_count = len(entries)
 
-    def find(self, key: bytes) -> Change | None:
+    def find(self, key: bytes) -> Versioned | None:
         return self.entries.get(key)
 
     @lazy
@@ -97,7 +97,7 @@ class LazyLayer:
         self.spent += cost
         return self.spent < self._price
 
-    def find(self, key: bytes) -> Change | None:
+    def find(self, key: bytes) -> Versioned | None:
         rounds = self.contents
         if isinstance(rounds, Layer):
             return rounds.entries.get(key)

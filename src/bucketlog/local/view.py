@@ -8,7 +8,7 @@ from typing import cast
 from bucketlog.local.bloom import Words, passing
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, merge, without_deletions
-from bucketlog.local.state import Status
+from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Table
 from bucketlog.local.tail import AnyLayer
 from bucketlog.protocol.records import Changes, Entry, Row
@@ -57,10 +57,10 @@ class Tables:
         return [chain.from_iterable(in_order), *(run.stream(start, end, reverse) for run in self.runs)]
 
 
-class View:
+class LocalView:
     """The records at one position. It never changes, and its files stay for as long as it is referenced."""
 
-    def __init__(self, status: Status, tables: Tables, layers: Sequence[AnyLayer] = ()) -> None:
+    def __init__(self, status: CopyStatus, tables: Tables, layers: Sequence[AnyLayer] = ()) -> None:
         self.status = status
         self.position = status.position
         self.tables = tables

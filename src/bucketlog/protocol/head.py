@@ -16,39 +16,41 @@ from bucketlog.protocol.position import Position
 from bucketlog.tuning import Tuning
 
 
-class Traffic(Struct, frozen=True, array_like=True, gc=False):
+class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     """Tells writers how to reach the log. Safety never depends on it."""
 
     combiner: bytes = b""  # the process that is landing the inbox's proposals
     crowd: int = 0  # how many writers it has heard from lately
 
 
-class Front(Struct, frozen=True, array_like=True, gc=False):
+class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     position: Position
-    traffic: Traffic
+    combining: CombinerInfo
     poll_s: float
     frames_bytes: int
     history_round: int = 0  # the index's, so that a poll learns what to purge; 0 from an older writer
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
-        return self.traffic.crowd >= tuning.upkeep_crowd and abs(now - self.position.time) < tuning.inline_recent_s
+        return self.combining.crowd >= tuning.upkeep_crowd and abs(now - self.position.time) < tuning.inline_recent_s
 
 
 class Head(Struct, frozen=True):
     position: Position
-    traffic: Traffic
+    combining: CombinerInfo
     frames: list[Frame]  # oldest first
     index: Index
 
-    def front(self) -> Front:
+    def header(self) -> HeadHeader:
         frames_bytes = sum(frame.size for frame in self.frames)
-        return Front(self.position, self.traffic, self.index.poll_s, frames_bytes, self.index.history_round)
+        return HeadHeader(self.position, self.combining, self.index.poll_s, frames_bytes, self.index.history_round)
 
     def encode(self) -> bytes:
         ids = self.position.store_id, self.position.lineage
         frames = (frame.data for frame in reversed(self.frames))
-        return b"".join([wrap(Kind.FRONT, *ids, pack(self.front())), *frames, wrap(Kind.INDEX, *ids, pack(self.index))])
+        return b"".join(
+            [wrap(Kind.FRONT, *ids, pack(self.header())), *frames, wrap(Kind.INDEX, *ids, pack(self.index))]
+        )
 
     def replay_bytes(self) -> int:
         """What a join must replay after the newest snapshot, attachments included."""
@@ -58,7 +60,7 @@ class Head(Struct, frozen=True):
     def unsealed(self) -> list[Frame]:
         return [frame for frame in self.frames if frame.round > self.index.sealed_through]
 
-    def then(self, frame: Frame, index: Index, traffic: Traffic, tuning: Tuning) -> "Head":
+    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning) -> "Head":
         """The head after one more round, without the frames that are collected, or sealed and no longer polled for."""
 
         def stays(old: Frame) -> bool:
@@ -68,12 +70,12 @@ class Head(Struct, frozen=True):
             return old.round > index.sealed_through or (depth_bytes <= limit and old.round > index.history_round)
 
         kept = list(takewhile(stays, reversed(self.frames)))
-        return Head(frame.position(self.position.store_id), traffic, [*reversed(kept), frame], index)
+        return Head(frame.position(self.position.store_id), combining, [*reversed(kept), frame], index)
 
 
 def first_head(start: Position) -> Head:
     index = Index([Lineage(start.lineage, None, "init")], [SnapshotRef("", start, 0)], [], 0, 0)
-    return Head(start, Traffic(), [], index)
+    return Head(start, CombinerInfo(), [], index)
 
 
 class HeadBytes:
@@ -81,31 +83,31 @@ class HeadBytes:
 
     def __init__(self, data: bytes) -> None:
         envelope = unwrap_first(Kind.FRONT, data)
-        self.front = unpack(envelope.payload, Front)
+        self.header = unpack(envelope.payload, HeadHeader)
         self.frames_at = ENVELOPE_BYTES + len(envelope.payload)
-        self._index_at = self.frames_at + self.front.frames_bytes
+        self._index_at = self.frames_at + self.header.frames_bytes
         self._data = data
 
     def newest_frames(self, after_round: int) -> list[Frame]:
         """As many of the frames after that round as these bytes hold, oldest first."""
         frames: list[Frame] = []
-        if self.front.position.round > after_round:
+        if self.header.position.round > after_round:
             for frame in whole_frames(self._data, self.frames_at, min(self._index_at, len(self._data))):
                 frames.append(frame)
                 if frame.round <= after_round + 1:
                     break
-        if frames and frames[0].position(self.front.position.store_id) != self.front.position:
+        if frames and frames[0].position(self.header.position.store_id) != self.header.position:
             raise Corrupt("head's newest round is not the one that its front names")
         frames.reverse()
         require_chained(frames)
         return frames
 
     def whole(self) -> Head:
-        position = self.front.position
+        position = self.header.position
         index = unpack(unwrap(Kind.INDEX, position.store_id, self._data[self._index_at :]), Index)
-        head = Head(position, self.front.traffic, self.newest_frames(0), index)
+        head = Head(position, self.header.combining, self.newest_frames(0), index)
         first_inline = head.frames[0].round if head.frames else position.round + 1
-        agrees = index.snapshots and self.front in (front := head.front(), replace(front, history_round=0))
+        agrees = index.snapshots and self.header in (header := head.header(), replace(header, history_round=0))
         if not agrees or first_inline > index.sealed_through + 1:
             raise Corrupt("head's front, rounds and index do not agree")
         return head

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import Front, Head, HeadBytes
+from bucketlog.protocol.head import Head, HeadBytes, HeadHeader
 from bucketlog.protocol.position import Position
 
 
@@ -31,7 +31,7 @@ class Step(enum.Enum):
 
 class Finding(Struct, frozen=True):
     step: Step
-    front: Front
+    header: HeadHeader
     frames: list[Frame]  # those after the held position that the reply has, oldest first
     head: Head | None  # if all of it was read and is needed
 
@@ -58,25 +58,25 @@ class HeadRead:
     def classify(self, body: bytes, object_size: int) -> Finding:
         """Raises `Corrupt` if the bytes are not a head's, and `Diverged` if the copy is no prefix of its log."""
         held, fetched = self._held, HeadBytes(body)
-        front = fetched.front
+        header = fetched.header
         frames = fetched.newest_frames(held.round) if held else []
-        is_enough = held is not None and _leads_from(held, frames, front)
+        is_enough = held is not None and _leads_from(held, frames, header)
         head = fetched.whole() if self.is_whole or (len(body) == object_size and not is_enough) else None
-        divergence.require_same_store(self._store_id, front.position)
+        divergence.require_same_store(self._store_id, header.position)
         for earlier in held, self._seen:
             if earlier:
-                divergence.require_not_ahead(earlier, front.position)
+                divergence.require_not_ahead(earlier, header.position)
         if held is None or self._must_restore:
-            return Finding(Step.RESTORE, front, frames, head)
+            return Finding(Step.RESTORE, header, frames, head)
         if not is_enough:
-            return Finding(Step.CATCH_UP if head else Step.REREAD, front, frames, head)
+            return Finding(Step.CATCH_UP if head else Step.REREAD, header, frames, head)
         if frames:
             divergence.require_follows(held, frames[0])
-        return Finding(Step.APPLY if frames else Step.CONFIRM, front, frames, head)
+        return Finding(Step.APPLY if frames else Step.CONFIRM, header, frames, head)
 
 
-def _leads_from(held: Position, frames: list[Frame], front: Front) -> bool:
+def _leads_from(held: Position, frames: list[Frame], header: HeadHeader) -> bool:
     """Whether these frames alone take a copy from `held` to that head."""
-    if front.position.round <= held.round:
+    if header.position.round <= held.round:
         return True
     return bool(frames) and frames[0].round == held.round + 1 and not any(frame.is_reset for frame in frames)

@@ -9,8 +9,8 @@ import msgspec
 
 from bucketlog import aio, errors
 from bucketlog.local.files import Files
-from bucketlog.local.state import State
-from bucketlog.log.folder import FOLDER_NAME
+from bucketlog.local.folder import FOLDER_NAME
+from bucketlog.local.state import CopyState
 from bucketlog_lab.chaos import holding
 from bucketlog_lab.chaos.client import REPAIR, Client, Role
 from bucketlog_lab.chaos.files import Ending, Entry
@@ -101,7 +101,7 @@ async def inspect(_: Link, task: tuple[Any, float]) -> Ending | None:
 def _check_every_file(client: Client) -> None:
     """The part of `verify` that takes under a second for 40 million records. The rest takes most of a minute."""
 
-    def check(state: State) -> None:
+    def check(state: CopyState) -> None:
         tables = files.tables(state)
         for table in *tables.parts, *tables.runs:
             table.check(thorough=True)

@@ -30,7 +30,7 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     except NotRestored:  # it was cloned from a disk that was still joining
         return
     # A rollback that no checkout in hand is ahead of cannot be told from a healthy bucket.
-    if rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).front.position.commit < keeps:
+    if rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps:
         stage.note("the bucket is rolled back")
         bucket.objects = backup
         # Until the recovery, a checkout that is behind could give old commit numbers new contents. Nothing can

@@ -6,16 +6,17 @@ from contextlib import ExitStack, contextmanager
 from typing import Any
 from unittest import mock
 
-from bucketlog.local import stage, tidy
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.pending import PendingWrites
-from bucketlog.log.turns import Turn
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout.turns import Turn
+from bucketlog.local import compaction as tidy
+from bucketlog.local import staging as stage
+from bucketlog.writer.pending import PendingWrites
 
 _CALLS = {
     "local: run written": (tidy, "run_of"),
     "local: runs merged": (tidy, "merged_run"),
     "local: folded": (tidy, "fold"),
-    "local: restored": (stage.Stage, "publish"),
+    "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
     "write: transaction queued": (Turn, "take"),
 }

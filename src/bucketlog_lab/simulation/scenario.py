@@ -13,8 +13,8 @@ from unittest import mock
 
 from bucketlog.api.base import checkout_of
 from bucketlog.errors import HistoryGone
-from bucketlog.log import pacing
 from bucketlog.protocol.proposals import parse_id, window_of
+from bucketlog.writer import pacing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
 from bucketlog_lab.simulation import holding, records, schedules, upkeep

@@ -46,7 +46,9 @@ class Witness:
             return
         frame = head.frames[-1]
         verdicts = [Verdict(verdict).name.lower() for verdict in frame.verdicts()]
-        self._stage.note(f"round {frame.round}, commit {frame.commit}: {verdicts}, combiner {head.traffic.combiner!r}")
+        self._stage.note(
+            f"round {frame.round}, commit {frame.commit}: {verdicts}, combiner {head.combining.combiner!r}"
+        )
         self._stage.reached.update(f"verdict: {verdict}" for verdict in verdicts)
         self._count_changes(before, head)
         self._attachments[frame.round] = frame.attachment_keys()
@@ -64,8 +66,8 @@ class Witness:
             "history dropped": new.first_round > old.first_round and bool(new.segments),
             "snapshot listed": new.snapshots[-1] != old.snapshots[-1],
             "segments merged": new.first_round == old.first_round and not set(old.segments) <= set(new.segments),
-            "combiner named": bool(head.traffic.combiner and not before.traffic.combiner),
-            "combiner replaced": len({b"", before.traffic.combiner, head.traffic.combiner}) == 3,
+            "combiner named": bool(head.combining.combiner and not before.combining.combiner),
+            "combiner replaced": len({b"", before.combining.combiner, head.combining.combiner}) == 3,
             "round of several authors": len({note.author for note in head.frames[-1].notes()} - {""}) > 1,
         }
         reached.update(f"log: {what}" for what, did in happened.items() if did)

@@ -10,8 +10,8 @@ from bucketlog.api.status import Status
 from bucketlog.cli import text
 from bucketlog.cli.session import Session, optional
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
-from bucketlog.log.folder import FOLDER_NAME, asides_of
-from bucketlog.upkeep.reports import spell_span
+from bucketlog.local.folder import FOLDER_NAME, asides_of
+from bucketlog.snapshots.reports import spell_span
 
 _STATUS_TIMEOUT_S = 5.0  # someone who asks is often asking because the bucket is down
 
@@ -54,7 +54,7 @@ async def sync(session: Session) -> None:
         session.console.done(position, f"At commit {position.commit}.")
         try:
             with optional:
-                await checkout.env.offload(checkout.local.tidy)  # other short commands do only the quick part
+                await checkout.env.offload(checkout.local.compact)  # other short commands do only the quick part
         except Corrupt as error:
             checkout.note_damage(error)  # closing repairs it
 

@@ -1,16 +1,16 @@
 """`doctor`."""
 
 from bucketlog.api.base import checkout_of
-from bucketlog.bucket.diagnosis import Finding, Severity, diagnose
+from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.session import Session
 from bucketlog.environment import Environment
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
 from bucketlog.jobs.requirements import require_function, require_startable
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.folder import find_folder, read_membership
-from bucketlog.log.replica import NOT_RESTORED
+from bucketlog.local.folder import find_folder, read_membership
+from bucketlog.replica.replica import NOT_RESTORED
 
 
 async def doctor(session: Session) -> int:
@@ -37,20 +37,20 @@ def _own_url(directory: str) -> str:
     return membership.url
 
 
-async def _examine_checkout(session: Session) -> list[Finding]:
+async def _examine_checkout(session: Session) -> list[Diagnosis]:
     try:
         async with session.open() as db:
             status = await db.status()
             jobs = await _examine_jobs(checkout_of(db))
     except Error as error:
-        return [Finding("checkout", Severity.ERROR, str(error))]
+        return [Diagnosis("checkout", Severity.ERROR, str(error))]
     if status.problem:
-        return [Finding("checkout", Severity.ERROR, status.problem)]
+        return [Diagnosis("checkout", Severity.ERROR, status.problem)]
     summary = f"Current at commit {status.commit}, in {text.size(status.disk_bytes)}."
-    return [Finding("checkout", Severity.OK, summary), *jobs]
+    return [Diagnosis("checkout", Severity.OK, summary), *jobs]
 
 
-async def _examine_jobs(checkout: Checkout) -> list[Finding]:
+async def _examine_jobs(checkout: Checkout) -> list[Diagnosis]:
     """What would keep a runner here from starting the workspace's jobs."""
     workspace = checkout.folder.parent
     if not (workspace / CONFIG_NAME).exists():
@@ -58,7 +58,7 @@ async def _examine_jobs(checkout: Checkout) -> list[Finding]:
     try:
         definitions = read_config(workspace / CONFIG_NAME)
     except InvalidInput as error:
-        return [Finding("jobs", Severity.ERROR, str(error))]
+        return [Diagnosis("jobs", Severity.ERROR, str(error))]
     names_by_reason: dict[str, list[str]] = {}
     for name, definition in definitions.items():
         try:
@@ -68,10 +68,12 @@ async def _examine_jobs(checkout: Checkout) -> list[Finding]:
         except CannotStart as error:
             names_by_reason.setdefault(str(error), []).append(repr(name))
     return [
-        Finding("jobs", Severity.ERROR, f"A runner here cannot start {', '.join(names)}. {reason}")
+        Diagnosis("jobs", Severity.ERROR, f"A runner here cannot start {', '.join(names)}. {reason}")
         for reason, names in names_by_reason.items()
-    ] or [Finding("jobs", Severity.OK, f"Found nothing to keep {text.counted(len(definitions), 'job')} from starting.")]
+    ] or [
+        Diagnosis("jobs", Severity.OK, f"Found nothing to keep {text.counted(len(definitions), 'job')} from starting.")
+    ]
 
 
-def _has_errors(findings: list[Finding]) -> bool:
+def _has_errors(findings: list[Diagnosis]) -> bool:
     return any(finding.severity is Severity.ERROR for finding in findings)

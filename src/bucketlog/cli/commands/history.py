@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.session import Session
-from bucketlog.upkeep.events import Commit, Event, LineageChanged
+from bucketlog.history.events import Commit, Event, LineageChanged
 
 _TERMINAL_COMMITS = 20
 _SHOWN_KEYS = 10

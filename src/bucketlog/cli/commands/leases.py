@@ -5,12 +5,12 @@ import os
 from contextlib import suppress
 
 from bucketlog.api.base import checkout_of
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput, LeaseHeld
 from bucketlog.leases.grants import read_grant, user_lease
-from bucketlog.log.checkout import Checkout
 
 _NOTICEABLE_WAIT_S = 1.0
 
@@ -43,7 +43,7 @@ async def leases(session: Session) -> None:
     console = session.console
     async with session.open() as db:
         held = await db.leases()
-        now = checkout_of(db).remote.time()
+        now = checkout_of(db).client.time()
         if console.is_json:
             console.documents(held)
         elif held:

@@ -10,13 +10,13 @@ from typing import get_args
 from msgspec.structs import asdict
 
 from bucketlog.api.base import checkout_of
+from bucketlog.checkout.checkout import Checkout
 from bucketlog.cli import logs, readers
 from bucketlog.cli.session import Session
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.model import Outcome, WorkEvent
-from bucketlog.log.checkout import Checkout
-from bucketlog.log.signals import Signal
+from bucketlog.tasks import Signal
 
 _LOOK_S = 0.25
 _OUTAGE_S = 5.0  # of failing polls; single failures are everyday
@@ -96,8 +96,8 @@ def _monitored(session: Session, checkout: Checkout, job_events: Mapping[str, in
 
 async def _log_changes(checkout: Checkout) -> None:
     """Outages and new lineages, once each; and with `--verbose`, the commits reached."""
-    replica, remote, env = checkout.replica, checkout.remote, checkout.env
-    shown, confirmed, failures = replica.front, replica.last_confirmed, remote.failures
+    replica, client, env = checkout.replica, checkout.client, checkout.env
+    shown, confirmed, failures = replica.header, replica.last_confirmed, client.failures
     failing_since: float | None = None
     is_out = False
     while True:
@@ -105,15 +105,15 @@ async def _log_changes(checkout: Checkout) -> None:
         if replica.last_confirmed > confirmed:
             if is_out and failing_since is not None:
                 logs.event("bucket reachable again", outage_s=round(env.now() - failing_since))
-            confirmed, failures, failing_since, is_out = replica.last_confirmed, remote.failures, None, False
-        elif remote.failures > failures:
+            confirmed, failures, failing_since, is_out = replica.last_confirmed, client.failures, None, False
+        elif client.failures > failures:
             failing_since = failing_since or env.now()
             if not is_out and env.now() - failing_since >= _OUTAGE_S:
                 is_out = True
-                logs.event("bucket unreachable", logging.WARNING, reason=remote.reason().strip(" ()"))
-        if (front := replica.front) and shown:
-            if front.position.lineage != shown.position.lineage:
-                logs.event("lineage changed", commit=front.position.commit, lineage=front.position.lineage.hex())
-            elif front.position.commit != shown.position.commit:
-                logs.event("caught up", logging.DEBUG, commit=front.position.commit)
-        shown = front
+                logs.event("bucket unreachable", logging.WARNING, reason=client.reason().strip(" ()"))
+        if (header := replica.header) and shown:
+            if header.position.lineage != shown.position.lineage:
+                logs.event("lineage changed", commit=header.position.commit, lineage=header.position.lineage.hex())
+            elif header.position.commit != shown.position.commit:
+                logs.event("caught up", logging.DEBUG, commit=header.position.commit)
+        shown = header

@@ -12,7 +12,7 @@ from bucketlog.cli.console import STDOUT
 from bucketlog.cli.screen import BAR, BOLD, DIM, PLAIN, RED, Line
 from bucketlog.cli.session import Session
 from bucketlog.errors import Diverged, Unavailable
-from bucketlog.upkeep.events import Commit
+from bucketlog.history.events import Commit
 
 _TIMEOUT_S = 3.0  # an outage should show soon
 _PRINTED_ROWS = 60

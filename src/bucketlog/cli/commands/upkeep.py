@@ -9,7 +9,7 @@ from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput
-from bucketlog.upkeep.reports import spell_span
+from bucketlog.snapshots.reports import spell_span
 
 
 async def snapshot(session: Session) -> None:

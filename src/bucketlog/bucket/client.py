@@ -1,0 +1,196 @@
+"""Patient requests for immutable objects: each is retried until it gives evidence, or time runs out."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, Page, Stored, Unknown
+from bucketlog.bucket.retry import DENIALS_TO_BELIEVE, backoff_s
+from bucketlog.bucket.timekeeping import Timekeeper
+from bucketlog.environment import Environment
+from bucketlog.errors import Corrupt, Unavailable
+
+T = TypeVar("T")
+
+REQUEST_TIMEOUT_S = 5.0
+_LONGEST_TIMEOUT_S = 8.0
+_MISSES_BEFORE_REPLANNING = 2
+_DAMAGED_READS_BEFORE_GIVING_UP = 4
+_REMEMBERED_KEYS = 10_000
+_DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
+_DELETE_BATCH_KEYS = 1000
+
+logger = logging.getLogger("bucketlog")
+
+
+class Missing(Unavailable):
+    """An object seems to be gone. That proves nothing, but a newer `head` may no longer need it."""
+
+    def __init__(self, message: str, key: str = "") -> None:
+        super().__init__(message)
+        self.key = key
+
+
+class DamagedObject(Corrupt):
+    """An object keeps failing its checksum. That is no reason to doubt the local copy."""
+
+
+class Denials:
+    """Watches the failures from now on. Credentials that never worked are not worth a whole timeout."""
+
+    def __init__(self, client: "BucketClient") -> None:
+        self._client = client
+        self._began_at, self._failures, self._denials = client.env.now(), client.failures, client.denials
+
+    @property
+    def are_lasting(self) -> bool:
+        client = self._client
+        is_only_denied = client.failures - self._failures == client.denials - self._denials >= DENIALS_TO_BELIEVE
+        return is_only_denied and client.env.now() - self._began_at >= _DENIED_FOR_S
+
+
+class BucketClient:
+    def __init__(self, bucket: Bucket, env: Environment, patience_s: float) -> None:
+        self.bucket = bucket
+        self.env = env
+        self.clock = Timekeeper(bucket, env)
+        self.patience_s = patience_s  # how long one object may keep failing
+        self.progress = 0  # grows with each new object read: a catch-up is not given up while it does
+        self._read_keys: set[str] = set()
+        self._verbs_that_worked: set[str] = set()
+        self.latency_s = 0.0  # of recent requests for head and the inbox
+        self.failures = self.denials = 0
+        self.last_failure: Unknown | None = None
+
+    def time(self) -> float:
+        """The best guess at the bucket's clock. What starts, expires or is deleted by it asks `clock` for a bound."""
+        return self.clock.time()
+
+    def fine_time(self) -> float:
+        """`time` can lag by a second. This machine's clock fills that in when it agrees so far."""
+        coarse, own = self.time(), self.env.wall_time()
+        return own if coarse <= own < coarse + 1 else coarse
+
+    async def with_short_timeout(self, least_timeout_s: float, request: Callable[[float], Awaitable[T]]) -> T:
+        """One request with a short timeout, which grows while the bucket or the link is slow."""
+        began_at = self.env.now()
+        reply = await request(min(_LONGEST_TIMEOUT_S, max(least_timeout_s, 3 * self.latency_s)))
+        self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
+        if not isinstance(reply, Unknown):
+            self.clock.note_reply()
+        return reply
+
+    def note_failure(self, what: str, failure: Unknown) -> None:
+        self.failures += 1
+        self.denials += failure.hint is Hint.DENIED
+        self.last_failure = failure
+        logger.debug("could not %s: %s", what, failure.detail)
+
+    @property
+    def was_denied(self) -> bool:
+        return self.last_failure is not None and self.last_failure.hint is Hint.DENIED
+
+    def unavailable(self, what: str) -> Unavailable:
+        advice = "Check the AWS credentials and their permissions" if self.was_denied else "Try again"
+        return Unavailable(f"Could not {what}{self.reason()}. {advice}, or run `bucketlog doctor`.")
+
+    def nothing_written(self, what: str = "reach the log") -> Unavailable:
+        """Only for a write that is proven not to have landed."""
+        return Unavailable(f"Nothing was written. {self.unavailable(what)}")
+
+    def reason(self) -> str:
+        return f" ({self.last_failure.detail})" if self.last_failure is not None else " (no answer in time)"
+
+    async def until_answered(self, what: str, attempt: Callable[[], Awaitable[T | Unknown]]) -> T:
+        """Repeat a request until it gives evidence."""
+        give_up_at = self.env.now() + self.patience_s
+        failures, denials, verb = 0, Denials(self), what.partition(" ")[0]
+        while isinstance(answer := await attempt(), Unknown):
+            self.note_failure(what, answer)
+            failures += 1
+            if self.env.now() >= give_up_at or (verb not in self._verbs_that_worked and denials.are_lasting):
+                raise self.unavailable(what)
+            await asyncio.sleep(backoff_s(self.env, failures))
+        self._verbs_that_worked.add(verb)
+        return answer
+
+    async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
+        """`decode` checks the bytes, and raises `Corrupt` unless they are the object's."""
+        misses = damaged = 0
+
+        async def attempt() -> T | Unknown:
+            nonlocal misses, damaged
+            reply = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+            if isinstance(reply, Fetched):
+                try:
+                    return decode(reply.body)
+                except Corrupt as error:
+                    damaged += 1
+                    if damaged >= _DAMAGED_READS_BEFORE_GIVING_UP and await self.is_the_object(key, reply):
+                        message = f"{key} is damaged in the bucket: {error}. Run `bucketlog verify`."
+                        raise DamagedObject(message) from error
+                    return Unknown(Hint.FAILED, f"{key}: {error}")
+            if not isinstance(reply, Unknown):
+                return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for")
+            misses += reply.hint is Hint.MISSING or reply.code == "AccessDenied"  # S3 may hide a missing key
+            if misses >= _MISSES_BEFORE_REPLANNING:
+                self.note_failure(f"read {key}", reply)
+                raise Missing(f"Could not read {key} ({reply.detail}). Try again, or run `bucketlog verify`.", key)
+            return reply
+
+        result = await self.until_answered(f"read {key}", attempt)
+        if len(self._read_keys) > _REMEMBERED_KEYS:
+            self._read_keys.clear()
+        self.progress += key not in self._read_keys
+        self._read_keys.add(key)
+        return result
+
+    async def is_the_object(self, key: str, fetched: Fetched) -> bool:
+        """Bad bytes may be a proxy's page. Only a listing can tell, so where that is denied they are believed."""
+        page = await self.bucket.list(key, timeout_s=REQUEST_TIMEOUT_S)
+        if isinstance(page, Unknown):
+            return page.hint is Hint.DENIED
+        return any((entry.key, entry.etag) == (key, fetched.etag) for entry in page.entries)
+
+    async def create(self, key: str, body: bytes) -> None:
+        """Upload an object whose name is ours alone."""
+
+        async def attempt() -> Stored | Unknown:
+            reply = await self.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+            if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
+                # Probably an earlier try of ours, but only its bytes can prove that.
+                found = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+                if isinstance(found, Fetched) and found.body == body:
+                    return Stored(found.etag)
+            return reply
+
+        await self.until_answered(f"upload {key}", attempt)
+
+    async def page(self, prefix: str, after: str, token: str | None, timeout_s: float) -> Page | Unknown:
+        page = await self.bucket.list(prefix, after=after, token=token, timeout_s=timeout_s)
+        if token is not None and isinstance(page, Page) and page.next_token == token:
+            return Unknown(Hint.FAILED, "the listing does not advance")  # or it would be followed for ever
+        return page
+
+    async def pages(self, prefix: str, after: str = "") -> AsyncIterator[list[Listed]]:
+        token: str | None = None
+
+        async def attempt() -> Page | Unknown:
+            return await self.page(prefix, after, token, REQUEST_TIMEOUT_S)
+
+        while True:
+            page = await self.until_answered(f"list {self.bucket.url}/{prefix}", attempt)
+            yield page.entries
+            if (token := page.next_token) is None:
+                return
+
+    async def listing(self, prefix: str) -> list[Listed]:
+        """Raises unless every page was read."""
+        return [entry async for page in self.pages(prefix) for entry in page]
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        for start in range(0, len(keys), _DELETE_BATCH_KEYS):
+            batch = keys[start : start + _DELETE_BATCH_KEYS]
+            await self.until_answered("delete objects", partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S))

@@ -1,0 +1,211 @@
+"""The checks behind `bucketlog doctor`: what is wrong between this machine and the bucket, and what to do."""
+
+import enum
+from collections.abc import AsyncIterator, Mapping
+
+from msgspec import Struct
+
+from bucketlog.bucket.interface import CREATE, Hint, Unknown
+from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.replication import REPLICATED
+from bucketlog.bucket.replies import BAD_KEY_CODES, WRONG_REGION_CODES
+from bucketlog.bucket.retry import Patience
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.settings import parse_location
+from bucketlog.environment import Environment
+from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
+
+NOTABLE_SKEW_S = 60.0
+_FIRST_CONTACT_S = 10.0
+_SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
+_SEE_POLICIES = "docs/storage.md has the policies for writers and for read-only checkouts."
+
+# By error code: the check that failed, what it means, and what to do.
+_CAUSES = {
+    "BadSettings": ("settings", "The AWS settings are unusable", "Correct the setting that is named."),
+    "NoCredentials": ("credentials", "There is nothing to sign requests with", "Log in, or set the AWS variables."),
+    "Unreachable": (
+        "endpoint",
+        "The server cannot be reached",
+        "Check the network, AWS_ENDPOINT_URL and AWS_REGION, and that the server is running.",
+    ),
+    "BadCertificate": (
+        "endpoint",
+        "The server's TLS certificate was rejected",
+        "Check AWS_ENDPOINT_URL. If a private authority signed it, set AWS_CA_BUNDLE to that authority's PEM file.",
+    ),
+    REPLICATED: ("replication", "Saved writes could be lost", "Keep the store in a bucket at one site."),
+    "NoSuchBucket": ("bucket", "The server has no such bucket", "Check the URL, or create the bucket."),
+    "InvalidBucketName": ("bucket", "The server rejects the bucket's name", "Check the URL."),
+    **dict.fromkeys(WRONG_REGION_CODES, ("region", "The region is wrong", "Set AWS_REGION to the bucket's region.")),
+    **dict.fromkeys(
+        BAD_KEY_CODES,
+        ("credentials", "The server rejects the credentials", "Check the access key and secret, or log in again."),
+    ),
+}
+_UNKNOWN_CAUSE = ("endpoint", "The server gave no usable answer", "Check that the endpoint is S3, then try again.")
+
+
+class Severity(enum.StrEnum):
+    OK = "ok"
+    WARNING = "warning"
+    ERROR = "error"
+
+
+class Diagnosis(Struct, frozen=True):
+    check: str
+    severity: Severity
+    summary: str
+    advice: str = ""
+
+
+async def diagnose(
+    url: str, env: Environment, timeout_s: float, environ: Mapping[str, str] | None = None
+) -> list[Diagnosis]:
+    """Raises only for a malformed URL. Writes only under `probe/`."""
+    parse_location(url)
+    try:
+        bucket = S3Bucket(url, env, environ)
+    except InvalidInput as error:
+        return [_explain(Unknown(Hint.DENIED, str(error), code="BadSettings"))]
+    try:
+        return [finding async for finding in _Examination(bucket, env, timeout_s).findings()]
+    finally:
+        await bucket.close()
+
+
+class _Examination:
+    def __init__(self, bucket: S3Bucket, env: Environment, timeout_s: float) -> None:
+        self._bucket = bucket
+        self._env = env
+        self._patience = Patience(env, timeout_s)
+
+    async def findings(self) -> AsyncIterator[Diagnosis]:
+        bucket = self._bucket
+        listing = await Patience(self._env, min(self._patience.left_s(), _FIRST_CONTACT_S)).ask(
+            lambda wait_s: bucket.list("head", timeout_s=wait_s),
+            accept=lambda failure: failure.code == "BadCertificate",
+        )
+        if isinstance(listing, Unknown) and not _is_forbidden(listing):
+            yield _explain(listing)
+            return
+        yield self._endpoint()
+        if (bucket_time := bucket.time()) is not None:
+            yield _clock(self._env.wall_time() - bucket_time)
+        if isinstance(listing, Unknown):
+            yield _missing_permission("list", "s3:ListBucket", listing)
+        else:
+            yield Diagnosis("list", Severity.OK, "The credentials are accepted, and may list the store.")
+        yield await self._read()
+        async for finding in self._write():
+            yield finding
+        yield await self._versioning()
+
+    def _endpoint(self) -> Diagnosis:
+        endpoint = self._bucket.settings.endpoint(self._bucket.location.bucket)
+        if endpoint.host.endswith(_SLOW_STORES):
+            summary = f"{endpoint.origin} allows one write a second to an object, and every commit writes `head`."
+            return Diagnosis("endpoint", Severity.WARNING, summary, "Use Amazon S3 or MinIO.")
+        return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
+
+    async def _read(self) -> Diagnosis:
+        head = await self._patience.ask(
+            lambda wait_s: self._bucket.get("head", timeout_s=wait_s, length=1),
+            accept=lambda failure: failure.hint is Hint.MISSING,
+        )
+        if not isinstance(head, Unknown):
+            return Diagnosis("read", Severity.OK, "The store's `head` can be read.")
+        if head.hint is Hint.MISSING:
+            advice = (
+                "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
+            )
+            return Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", advice)
+        return _missing_permission("read", "s3:GetObject", head)
+
+    async def _write(self) -> AsyncIterator[Diagnosis]:
+        key = f"probe/{self._env.random.getrandbits(96):024x}"
+        written = await self._patience.ask(
+            lambda wait_s: self._bucket.put(key, b"doctor", replaces=CREATE, timeout_s=wait_s),
+            accept=lambda failure: failure.status in (412, 501),  # an earlier try landed; the probe explains a 501
+        )
+        if isinstance(written, Unknown) and _is_forbidden(written):
+            summary = "The credentials may not write, so a checkout that uses them is read-only."
+            yield Diagnosis("write", Severity.OK, summary, f"Writing needs s3:PutObject. {_SEE_POLICIES}")
+            return
+        deleted = await self._patience.ask(lambda wait_s: self._bucket.delete([key], timeout_s=wait_s))
+        if isinstance(written, Unknown) and written.status not in (412, 501):
+            yield _missing_permission("write", "s3:PutObject", written)
+            return
+        if isinstance(deleted, Unknown):
+            yield _missing_permission("delete", "s3:DeleteObject", deleted)
+        else:
+            yield Diagnosis("write", Severity.OK, "The credentials may write and delete.")
+        try:
+            await require_conditional_writes(self._bucket, self._env, self._patience.left_s())
+        except JoinRefused as error:
+            yield Diagnosis("conditions", Severity.ERROR, str(error), "Do not write to this store.")
+        except Unavailable as error:
+            yield Diagnosis("conditions", Severity.ERROR, str(error), "Try again with a longer --timeout.")
+        else:
+            yield Diagnosis(
+                "conditions", Severity.OK, "The server enforces conditional writes, among racing writers too."
+            )
+
+    async def _versioning(self) -> Diagnosis:
+        prefix = self._bucket.location.prefix
+        advice = f"Give {self._bucket.url} a lifecycle rule that expires noncurrent versions; docs/storage.md has one."
+        versioned = await self._patience.ask(
+            lambda wait_s: self._bucket.is_versioned(timeout_s=wait_s), accept=_is_unsupported
+        )
+        if isinstance(versioned, Unknown):
+            # Read-only credentials are not meant to see the bucket's configuration.
+            severity = Severity.OK if _is_forbidden(versioned) or _is_unsupported(versioned) else Severity.WARNING
+            summary = f"Not checked: the bucket's versioning cannot be read ({versioned.detail})."
+            return Diagnosis("versioning", severity, summary, f"If it is on: {advice}")
+        if not versioned:
+            return Diagnosis("versioning", Severity.OK, "The bucket keeps no old versions.")
+        covered = await self._patience.ask(
+            lambda wait_s: self._bucket.version_expiry_prefixes(timeout_s=wait_s),
+            accept=lambda failure: failure.code == "NoSuchLifecycleConfiguration" or _is_unsupported(failure),
+        )
+        if isinstance(covered, Unknown) and covered.code != "NoSuchLifecycleConfiguration":
+            summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({covered.detail})."
+        elif not isinstance(covered, Unknown) and prefix.startswith(tuple(covered)):
+            return Diagnosis("versioning", Severity.OK, "The bucket is versioned, and a rule expires old versions.")
+        else:
+            summary = (
+                "The bucket is versioned, and no lifecycle rule covers the store. Every commit leaves a version of "
+                "`head` and nothing deleted is freed; millions of versions throttle a bucket."
+            )
+        return Diagnosis("versioning", Severity.WARNING, summary, advice)
+
+
+def _clock(ahead_s: float) -> Diagnosis:
+    if abs(ahead_s) < NOTABLE_SKEW_S:
+        return Diagnosis("clock", Severity.OK, "This machine's clock is within a minute of the bucket's.")
+    summary = f"This machine's clock is {abs(ahead_s):.0f} s {'ahead of' if ahead_s > 0 else 'behind'} the bucket's."
+    advice = "Turn on time synchronisation. Nothing is at risk, but past 15 minutes each command wastes a request."
+    return Diagnosis("clock", Severity.WARNING, summary, advice)
+
+
+def _is_forbidden(failure: Unknown) -> bool:
+    return failure.code == "AccessDenied"
+
+
+def _is_unsupported(failure: Unknown) -> bool:
+    return failure.status in (405, 501)
+
+
+def _missing_permission(check: str, action: str, failure: Unknown) -> Diagnosis:
+    if _is_forbidden(failure):
+        summary = f"The credentials may not {check}: {failure.detail}"
+        return Diagnosis(check, Severity.ERROR, summary, f"Allow {action}. {_SEE_POLICIES}")
+    explained = _explain(failure)
+    return Diagnosis(check, Severity.ERROR, explained.summary, explained.advice)
+
+
+def _explain(failure: Unknown) -> Diagnosis:
+    check, meaning, advice = _CAUSES.get(failure.code, _UNKNOWN_CAUSE)
+    if failure.hint is Hint.THROTTLED:
+        meaning, advice = "The server is throttling requests or is down", "Wait, and try again."
+    return Diagnosis(check, Severity.ERROR, f"{meaning}: {failure.detail}", advice)

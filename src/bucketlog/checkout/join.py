@@ -1,0 +1,190 @@
+"""Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
+
+from collections.abc import Awaitable
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Missing
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.local.copy import LocalCopy
+from bucketlog.local.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
+from bucketlog.progress import Progress
+from bucketlog.protocol import divergence, names
+from bucketlog.protocol.head import HeadBytes, first_head
+from bucketlog.protocol.position import Position, genesis
+
+
+async def create_store(client: BucketClient, folder: Path) -> None:
+    """Create `head`, only where the prefix shows no trace of a store."""
+    env, url = client.env, client.bucket.url
+    with closing(LocalCopy(folder, env)) as local:
+        if local.has_files():
+            raise JoinRefused(f"{folder} is already a checkout, so no store was created. Use an empty folder.")
+    for trace in names.HEAD, names.LINEAGES, names.INBOX, names.HEARTBEATS:
+        async for entries in client.pages(trace):
+            if any(entry.key == trace or trace.endswith("/") for entry in entries):
+                raise _store_exists(url)
+    await require_conditional_writes(client.bucket, env, client.patience_s)
+    start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.time())
+    body, may_have_landed = first_head(start).encode(), False
+
+    async def attempt() -> Stored | Unknown:
+        nonlocal may_have_landed
+        reply = await client.bucket.put(names.HEAD, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+        may_have_landed |= isinstance(reply, Unknown) and reply.hint is not Hint.UNSENT
+        if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
+            found = await _try_position(client)
+            if isinstance(found, Position):
+                if found.store_id != start.store_id:
+                    raise _store_exists(url)
+                return Stored("")  # an earlier try of ours
+        return reply
+
+    try:
+        await client.until_answered(f"create {url}", attempt)
+    except Unavailable as error:
+        if not may_have_landed:
+            raise
+        raise OutcomeUnknown(
+            f"The store may or may not have been created{client.reason()}. "
+            f"Run `bucketlog init {url}` again, and `bucketlog join {url}` if that finds it.",
+            start.store_id.hex(),
+        ) from error
+
+
+async def join_store(
+    client: BucketClient,
+    folder: Path,
+    *,
+    set_aside: bool = False,
+    progress: Progress | None = None,
+    limit_bytes_per_s: float | None = None,
+) -> Position:
+    """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused."""
+    keep_private(folder)
+    store_id = (await _bucket_position(client)).store_id
+    try:
+        return await _join(client, folder, store_id, progress, limit_bytes_per_s)
+    except Diverged as error:
+        if not set_aside:
+            raise JoinRefused(str(error)) from error
+    aside = set_folder_aside(folder)
+    try:
+        return await _join(client, folder, store_id, progress, limit_bytes_per_s)
+    except Unavailable as error:
+        raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
+
+
+async def _join(
+    client: BucketClient,
+    folder: Path,
+    store_id: bytes,
+    progress: Progress | None,
+    limit_bytes_per_s: float | None,
+) -> Position:
+    env = client.env
+    joined = Membership(client.bucket.url, store_id.hex(), is_joining=False)
+    checkout = Checkout(folder, store_id, client)
+    checkout.replica.catch_up.progress = progress
+    checkout.replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
+    try:
+        if not await env.offload(lambda: _holds_a_position(checkout)):
+            may_write = await _spot_check_conditions(client)
+            write_membership(folder, Membership(joined.url, joined.store_id, True), env.random.randbytes(4).hex())
+            if not may_write:
+                checkout.access.doubt()
+            checkout.replica.is_joining = True
+        position = await checkout.sync()
+        if read_membership(folder) != joined:
+            write_membership(folder, joined, env.random.randbytes(4).hex())
+        return position
+    finally:
+        await checkout.close()
+
+
+def _holds_a_position(checkout: Checkout) -> bool:
+    """False for an empty folder or an unfinished join. Raises if there are records that no position accounts for."""
+    try:
+        with closing(LocalCopy(checkout.folder, checkout.env)) as of_any_store:
+            status = of_any_store.status()
+        if status:
+            if status.position.store_id != checkout.store_id:
+                note = read_membership(checkout.folder)
+                source = f" from {note.url}" if note else ""
+                raise divergence.diverged(
+                    f"it belongs to another store, {status.position.store_id.hex()}{source}, "
+                    f"and {checkout.bucket.url} holds store {checkout.store_id.hex()}"
+                )
+            checkout.local.check(thorough=True, recount=False)
+            return True
+    except Corrupt as error:
+        raise divergence.diverged(f"its files have been edited or damaged ({error})") from error
+    note = read_membership(checkout.folder)
+    if checkout.local.has_files() and not (note and note.is_joining):
+        raise divergence.diverged(f"{checkout.folder} holds records with no position in any log")
+    return False
+
+
+async def _spot_check_conditions(client: BucketClient) -> bool:
+    """`init` gave the bucket a full test, but this checkout may reach it through a different server.
+
+    False if the credentials may not write.
+    """
+
+    async def attempt(replaces: str) -> Hint | Unknown | None:
+        """None if the write landed."""
+        reply = await client.bucket.put(names.SPOT_CHECK, b"probe", replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+        if isinstance(reply, Stored):
+            return None
+        return reply.hint if reply.status in (403, 412) else reply
+
+    def refusal(replaces: str) -> Awaitable[Hint | None]:
+        return client.until_answered("test conditional writes", partial(attempt, replaces))
+
+    second_create = await refusal(CREATE) or await refusal(CREATE)  # the first may land fairly
+    if second_create is Hint.DENIED:
+        return False  # read-only credentials can do no harm
+    if second_create is None or await refusal(f'"{"0" * 32}"') is None:
+        raise JoinRefused(
+            f"The server for {client.bucket.url} ignores conditional writes, so writers would overwrite one another. "
+            "Nothing was joined. Use S3, or a server that enforces If-Match and If-None-Match."
+        )
+    return True
+
+
+async def _bucket_position(client: BucketClient) -> Position:
+    misses = 0
+
+    async def attempt() -> Position | Unknown:
+        nonlocal misses
+        found = await _try_position(client)
+        misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
+        if misses >= 5:
+            raise Missing(
+                f"Could not find a store at {client.bucket.url}. Check the URL; `bucketlog init` creates a store, "
+                "and `bucketlog recover` restarts one that has lost its head."
+            )
+        return found
+
+    return await client.until_answered(f"read {client.bucket.url}", attempt)
+
+
+async def _try_position(client: BucketClient) -> Position | Unknown:
+    reply = await client.bucket.get(names.HEAD, length=4096, timeout_s=REQUEST_TIMEOUT_S)
+    if isinstance(reply, Unknown):
+        return reply
+    try:
+        return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header.position
+    except Corrupt as error:
+        return Unknown(Hint.FAILED, f"head: {error}")
+
+
+def _store_exists(url: str) -> JoinRefused:
+    return JoinRefused(
+        f"{url} already holds a store, or the remains of one, so nothing was created. "
+        f"Run `bucketlog join {url}`, or `bucketlog recover` in a checkout if it has lost its head."
+    )

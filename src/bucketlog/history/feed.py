@@ -1,0 +1,134 @@
+"""The change feed: every change after a commit, in order, with no gap or repeat."""
+
+import asyncio
+import math
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing
+
+from bucketlog.bucket.client import logger
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import HistoryGone, Unavailable
+from bucketlog.history import reading
+from bucketlog.history.events import Change, Event, LineageChanged
+from bucketlog.protocol import divergence
+from bucketlog.protocol.documents import decode_value
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import Changes
+
+Batch = tuple[list[Event], int]  # with the commit through which the feed is then complete
+
+
+def decoded(changes: Changes, start: bytes, end: bytes, lineage: str, after: int = 0) -> list[Change]:
+    rows: Iterable[tuple[bytes, bytes | None, int]] = zip(changes.keys, changes.values, changes.versions, strict=True)
+    return [
+        Change(key.decode(), None if value is None else decode_value(value), value is None, commit, lineage)
+        for key, value, commit in rows
+        if start <= key < end and commit > after
+    ]
+
+
+class Feed:
+    def __init__(
+        self, checkout: Checkout, keys: tuple[bytes, bytes], after: int | Position, through: int | None
+    ) -> None:
+        self._checkout = checkout
+        self._start, self._end = keys
+        self._through = math.inf if through is None else through
+        self._commit = after.commit if isinstance(after, Position) else after  # all up to here has been given
+        self._round = after.round if isinstance(after, Position) else 0  # no later commit is in a round up to here
+        self._chain = after.chain if isinstance(after, Position) else None  # at that round, if known
+        self._is_placed = isinstance(after, Position)
+        self._import_from = self._start  # how far into an import's records the feed is
+        self._batches = self._follow()
+
+    async def next_batch(self) -> Batch | None:
+        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
+        try:
+            return await anext(self._batches, None)
+        except BaseException:
+            self._batches = self._follow()
+            raise
+
+    async def close(self) -> None:
+        await self._batches.aclose()
+
+    async def _follow(self) -> AsyncGenerator[Batch, None]:
+        """It raises if it cannot start. From then on it waits out any outage."""
+        self._checkout.follow()
+        if not self._is_placed:
+            head = await self._checkout.head()
+            reading.require_made(head, self._commit)
+            self._find_place(head)
+        failures, is_lost = 0, False
+        while self._commit < self._through:
+            try:
+                if is_lost:  # the rounds that are gone may have held no commit, or be the gap before a recovery
+                    lost_at, head = self._round, await self._checkout.head()
+                    self._find_place(head)
+                    if self._round <= lost_at:
+                        raise reading.history_gone(head, self._commit + 1)
+                is_lost = False
+                newest, failures = await self._checkout.wait_for_round(self._round), 0
+                async with aclosing(self._read(newest.round)) as batches:
+                    async for batch in batches:
+                        yield batch
+            except _RoundsGone:
+                is_lost = True
+            except Unavailable as error:
+                logger.warning("the change feed is waiting for the bucket: %s", error)
+                failures += 1
+                await asyncio.sleep(backoff_s(self._checkout.env, failures, first_s=1))
+
+    def _find_place(self, head: Head) -> None:
+        self._round, self._chain, self._is_placed = reading.round_before(head, self._commit + 1), None, True
+
+    async def _read(self, through_round: int) -> AsyncGenerator[Batch, None]:
+        async with aclosing(self._checkout.replica.rounds(self._round, through_round)) as rounds:
+            while self._commit < self._through:
+                try:
+                    frames = await anext(rounds)
+                except StopAsyncIteration:
+                    return
+                except HistoryGone:
+                    raise _RoundsGone from None
+                for frame in frames:
+                    if self._chain not in (None, frame.previous):
+                        raise divergence.diverged(f"the bucket has a different history up to commit {self._commit}")
+                    if self._commit < min(frame.commit, self._through):
+                        async with aclosing(self._events(frame)) as batches:
+                            async for batch in batches:
+                                yield batch
+                    self._round, self._chain = frame.round, frame.chain
+
+    async def _events(self, frame: Frame) -> AsyncGenerator[Batch, None]:
+        checkout, lineage = self._checkout, frame.lineage.hex()
+        started = None
+        if frame.is_reset or reading.first_commit(frame) > self._commit + 1:
+            head = await checkout.head()
+            if reading.commit_before(head, frame) > self._commit:
+                raise reading.history_gone(head, self._commit + 1)
+            started = reading.lineage_started_by(head, frame.commit)
+        events: list[Event] = []
+        if started:
+            events.append(LineageChanged(frame.commit, lineage, started.cause, started.went_back_to))
+        elif frame.is_reset:
+            async with aclosing(reading.imported_by(checkout, frame.commit, self._import_from, self._end)) as imported:
+                async for changes in imported:
+                    if changes.keys:
+                        self._import_from = changes.keys[-1] + b"\0"
+                        yield [*decoded(changes, self._start, self._end, lineage)], self._commit
+            self._import_from = self._start
+        else:
+            events += decoded(await reading.changes_in(checkout, frame), self._start, self._end, lineage, self._commit)
+        self._commit = int(min(frame.commit, self._through))
+        yield (
+            (events if self._commit == frame.commit else [e for e in events if e.commit <= self._commit]),
+            self._commit,
+        )
+
+
+class _RoundsGone(Exception):
+    pass

@@ -1,0 +1,95 @@
+"""Listing, cancelling and retrying jobs."""
+
+import heapq
+from collections.abc import Callable, Iterator
+from typing import TypeVar, get_args
+
+from msgspec.structs import replace
+
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Conflict, Corrupt, InvalidInput
+from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.ledger import JobEntry, JobRecord
+from bucketlog.jobs.model import Job, JobState
+from bucketlog.local.copy import LocalView
+from bucketlog.protocol import records
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import prefix_end
+
+T = TypeVar("T")
+JobEdit = Callable[[JobEntry, float], Request | None]  # None if the job is already as wanted
+
+
+async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
+    """Off the loop, since a week of jobs would hold up renewals."""
+    view = await checkout.read(lambda view: view, max_staleness_s)
+    try:
+        return await checkout.env.offload(lambda: reader(view))
+    except Corrupt:
+        return await checkout.read(reader, max_staleness_s)  # which repairs the copy
+
+
+def all_entries(state: records.State) -> Iterator[JobEntry]:
+    for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB)):
+        yield ledger.entry_of(state, key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
+
+
+def list_jobs(
+    ledger_state: records.State, state: str | None, name: str | None, limit: int | None, now: float
+) -> list[Job]:
+    """Oldest first. A limit keeps the newest."""
+    if state is not None and state not in get_args(JobState):
+        raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
+    named = (entry.show(now) for entry in all_entries(ledger_state) if name in (None, entry.stored.name))
+    jobs = (job for job in named if state in (None, job.state))
+    return sorted(jobs if limit is None else heapq.nlargest(limit, jobs, key=_age), key=_age)
+
+
+def latest_failures(state: records.State, limit: int, now: float) -> list[Job]:
+    """The jobs that ended last as `failed` or `lost`. It decodes few of the others."""
+    entries = (
+        JobEntry(key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
+        for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB))
+        if b'"failed"' in value or b'"lost"' in value
+    )
+    ended = (entry for entry in entries if entry.stored.state in ("failed", "lost"))
+    return [entry.show(now) for entry in heapq.nlargest(limit, ended, key=lambda entry: entry.version)]
+
+
+def cancellation(entry: JobEntry, now: float) -> Request | None:
+    """A running job's grant is written again, unchanged.
+
+    That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
+    job, so that a retry cannot overlap it.
+    """
+    stored = entry.settled(now)
+    if stored.state == "cancelled":
+        return None
+    if stored.state not in ("pending", "lost"):  # the runner of a lost job may yet come back to it
+        raise Conflict(f"The job {entry.id!r} has already ended as {stored.state}, so there is nothing to cancel.")
+    stored = stored.ended("cancelled", now)
+    request = ledger.transition(entry, stored, f"cancel job {entry.id}")
+    if not entry.is_held:
+        return request
+    grant_key = keys.grant_key(entry.id)
+    rewritten = {grant_key: entry.grant, keys.running_key(entry.id): ledger.encode(entry.claim)}
+    writes = ledger.writes_of(ledger.store(entry.id, stored) | rewritten)
+    return replace(request, writes=writes, expect=[*request.expect, (grant_key, entry.generation)])
+
+
+def retrial(entry: JobEntry, now: float) -> Request | None:
+    """A job that ended without a result gets its attempts and retries anew. One that is waiting is due now."""
+    stored = entry.settled(now)
+    if entry.is_held:
+        raise Conflict(f"The job {entry.id!r} is running. Wait for it, or cancel it first.")
+    if stored.state == "done":
+        raise Conflict(f"The job {entry.id!r} is done, and a job has one result. Submit it under a new id.")
+    if stored.state != "pending":
+        stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None)
+    elif stored.due_at is None:
+        return None
+    return ledger.transition(entry, replace(stored, due_at=None), f"retry job {entry.id}")
+
+
+def _age(job: Job) -> tuple[float, str]:
+    return job.submitted_at, job.id

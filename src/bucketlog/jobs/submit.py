@@ -1,0 +1,158 @@
+"""Adds jobs to any commit. The same id is the same job, so one that the ledger holds is left alone."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any, Final, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Conflict, InvalidInput, Unavailable
+from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.ledger import JobRecord
+from bucketlog.jobs.model import (
+    MAX_ARGS_BYTES,
+    MAX_PRIORITY,
+    MAX_WAIT_S,
+    Submission,
+    require_id,
+    require_label,
+    require_number,
+)
+from bucketlog.maintenance.retention import dated_rounds
+from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import State
+
+T = TypeVar("T")
+
+MAX_JOBS_IN_COMMIT: Final = 50_000
+_FIELDS: Final = tuple(Submission.__annotations__)
+_CLOCK_CHECK_S: Final = 1.0
+
+NewJobs = dict[str, JobRecord]
+
+
+class OtherJob(Conflict):
+    """The id is taken by a job with another name or other arguments."""
+
+
+def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
+    if isinstance(submissions, str | bytes | Mapping) or not isinstance(submissions, Iterable):
+        raise InvalidInput('`submit` must be a list like [{"name": "build", "args": {}}].')
+    jobs: NewJobs = {}
+    for submission in submissions:
+        add_submission(checkout, jobs, submission)
+    return jobs
+
+
+def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, Any]) -> str:
+    """Check it, and give its id."""
+    stored, id = _new_job(submission, checkout.client.clock.present()), submission.get("id")
+    id = f"{stored.name}-{checkout.env.random.randbytes(8).hex()}" if id is None else require_id(id)
+    if not _is_same(jobs.setdefault(id, stored), stored):
+        raise InvalidInput(f"Two different jobs have the id {id!r}. Give each its own.")
+    if len(jobs) > MAX_JOBS_IN_COMMIT:
+        raise InvalidInput(f"A commit submits at most {MAX_JOBS_IN_COMMIT:,} jobs. Split it.")
+    return id
+
+
+def adding(state: State, jobs: NewJobs) -> Request:
+    """The writes and preconditions that add those which are not in the ledger."""
+    changes: dict[bytes, bytes | None] = {}
+    expect = []
+    for sequence, (id, stored) in enumerate(jobs.items()):
+        if (existing := ledger.load(state, id)) is None:
+            changes |= ledger.store(id, stored, sequence)
+            expect.append((keys.JOB + id.encode(), 0))
+        elif not _is_same(existing.stored, stored):
+            raise OtherJob(
+                f"The job {id!r} exists with another name or other arguments, so nothing was written. Use a new id."
+            )
+    request = Request(ledger.writes_of(changes), expect=expect)
+    require_commit_size(len(changes), request.writes.size())
+    return request
+
+
+async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> Request:
+    """As `adding`, with their times by the bucket's clock even if they were prepared before its first reply."""
+    request = await checkout.read(lambda view: adding(view, jobs), max_staleness_s)
+    if not request.expect or not await redate(checkout, jobs):
+        return request
+    return await checkout.read(lambda view: adding(view, jobs), None)
+
+
+async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
+    """Whether it had to change their times."""
+    if any(job.due_at for job in jobs.values()):
+        await learn_time(checkout)
+    elif jobs and not checkout.client.clock.has_heard:
+        await checkout.sync()
+    now = round(checkout.client.clock.present(), 3)
+    if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
+        return False
+    for id, job in jobs.items():
+        due_at = job.due_at and round(now + job.due_at - job.submitted_at, 3)
+        jobs[id] = replace(job, submitted_at=now, due_at=due_at)
+    return True
+
+
+async def learn_time(checkout: Checkout) -> None:
+    """Return once something bears the bucket's date out: this machine, a second reply and the log, or time."""
+    clock, give_up_at = checkout.client.clock, checkout.env.now() + SETTLE_S + checkout.timeout_s
+    if not clock.has_heard:
+        await checkout.sync()
+    while (doubt_s := clock.latest() - clock.earliest()) > MARGIN_S:
+        if checkout.env.now() > give_up_at:
+            raise Unavailable("The bucket's dates keep changing, so nothing was written. Run `bucketlog doctor`.")
+        times = [time for time, _ in dated_rounds(await checkout.head())]
+        # The newest alone will not do, since a short spell of wrong dates may have gone into it.
+        older = max((time for time in times if time <= clock.time() - SETTLE_S), default=min(times))
+        if clock.is_settled or all(abs(time - clock.time()) < doubt_s / 2 for time in (older, max(times))):
+            return
+        await asyncio.sleep(_CLOCK_CHECK_S)
+
+
+async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: Callable[[Request], Awaitable[T]]) -> T:
+    """Commit the request and the jobs, trying again if someone else submits one of them first."""
+    addition = await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
+    while True:
+        try:
+            return await save(ledger.joined(request, addition))
+        except Conflict:
+            tried, addition = addition, await checkout.read(lambda view: adding(view, jobs), None)
+            if addition.expect == tried.expect:
+                raise
+
+
+def encode_args(args: object) -> msgspec.Raw:
+    encoded = encode_value(args, "args")
+    if len(encoded) > MAX_ARGS_BYTES:
+        raise InvalidInput(
+            f"A job's arguments have {len(encoded):,} bytes; the limit is {MAX_ARGS_BYTES:,}. "
+            "Put them in a record, and pass its key."
+        )
+    return msgspec.Raw(encoded)
+
+
+def _new_job(submission: Any, now: float) -> JobRecord:
+    if not isinstance(submission, Mapping) or "name" not in submission or submission.keys() - _FIELDS:
+        raise InvalidInput(f"A job to submit is an object with a name, and only these fields: {', '.join(_FIELDS)}.")
+    queue, priority, delay = submission.get("queue"), submission.get("priority"), submission.get("delay", 0)
+    if priority is not None:
+        require_number(priority, "priority", -MAX_PRIORITY, MAX_PRIORITY, whole=True)
+    require_number(delay, "delay", 0, MAX_WAIT_S)
+    return JobRecord(
+        require_label(submission["name"], "job name"),
+        round(now, 3),
+        encode_args(submission.get("args")),
+        queue=None if queue is None else require_label(queue, "queue"),
+        priority=priority,
+        due_at=round(now + delay, 3) if delay else None,
+    )
+
+
+def _is_same(one: JobRecord, other: JobRecord) -> bool:
+    return one.name == other.name and (one.args == other.args or decode_value(one.args) == decode_value(other.args))

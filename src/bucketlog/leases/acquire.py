@@ -1,0 +1,277 @@
+"""Getting a lease: `claim` is one commit, and `acquire` also waits for it and takes it over."""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from msgspec.structs import asdict
+
+from bucketlog.bucket.client import logger
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.leases import grants
+from bucketlog.leases.deadline import Deadline
+from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
+from bucketlog.leases.heartbeat import Heartbeat
+from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.keeper import keeper_of
+from bucketlog.leases.observations import Observations
+from bucketlog.leases.renewal import Renewal
+from bucketlog.leases.settling import commit_and_settle
+from bucketlog.leases.takeover import Sighting, examine, seems_abandoned
+from bucketlog.local.copy import LocalView
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import show_key, version_of
+from bucketlog.writer.pending import Fence
+
+_GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat of a grant that is not open
+_LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
+_UNREADABLE_PATIENCE_S = 4.0  # for an unreadable heartbeat, once the wait is over
+_GIVING_BACK_S = 2.0
+
+
+class _Pending:
+    """The fence on a grant itself: not sent past its own deadline, nor accepted in the wait after `recover`."""
+
+    key = RECOVERY
+    generation = 0
+
+    def __init__(self, deadline: Deadline) -> None:
+        self.check = deadline.check
+
+    async def goes_on_after(self, generation: int) -> bool:
+        return False
+
+
+async def claim(
+    checkout: Checkout,
+    name: str,
+    ttl_s: float,
+    extra: Request | None = None,
+    *,
+    undo: Callable[[int], Request] | None = None,
+    fences: Sequence[Fence] = (),
+    revoked: Grant | None = None,
+) -> HeldLease:
+    """Like `obtain`, but a grant that lands too late to start anything is closed again, with the writes of `undo`."""
+    lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
+    if lease.is_lost or lease.deadline.left_s <= lease.timing.grace_s:
+        await lease.abandon(undo(lease.generation) if undo else None)
+        raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
+    return lease
+
+
+async def obtain(
+    checkout: Checkout,
+    name: str,
+    ttl_s: float,
+    extra: Request | None = None,
+    *,
+    fences: Sequence[Fence] = (),
+    revoked: Grant | None = None,
+) -> HeldLease:
+    """Commit a grant together with `extra`. Raises `Conflict` unless the lease is free, or is held by `revoked`.
+
+    That is a grant whose holder has stopped: its heartbeat says so, or it was this process's own and is lost.
+    The new lease may be lost already, if its grant was slow to land.
+    """
+    ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
+    keeper = keeper_of(checkout)
+    while True:
+        terms = _new_terms(checkout, ttl_s)
+        renewal = keeper.renew(name, terms)
+        try:
+            decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, renewal)
+            break
+        except Unavailable:
+            if checkout.position.round < terms.last_round:  # otherwise the local copy was far behind
+                raise
+        except asyncio.CancelledError:
+            await _give_back(checkout, name, terms, extra)
+            raise
+    grant = Grant(**asdict(terms), name=name, generation=decision.commit)
+    keeper.note_granted(renewal, grant, decision.lineage)
+    lease = HeldLease(checkout, grant, renewal)
+    try:
+        if revoked:
+            await Heartbeat(checkout, revoked).delete()
+    except asyncio.CancelledError:
+        renewal.stop("nobody waited for it")
+        await _give_back(checkout, name, terms, extra)
+        raise
+    return lease
+
+
+async def _give_back(checkout: Checkout, name: str, terms: Terms, extra: Request | None) -> None:
+    """Close a grant whose caller was interrupted, if it has landed. Otherwise it is not renewed, and expires."""
+    if extra is None:  # or it has writes that only its expiry would undo
+        with suppress(Error, TimeoutError):
+            async with asyncio.timeout(_GIVING_BACK_S):
+                await checkout.settle_doubts()
+                grant = await checkout.read(lambda view: grants.read_grant(view, name), None)
+                if grant and grant.token == terms.token:
+                    await checkout.commit(grants.closing(grant))
+
+
+def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
+    env, last_round = checkout.env, checkout.position.round + _GRANT_WINDOW_ROUNDS
+    token = env.random.randbytes(8).hex()
+    return Terms(token, last_round, ttl_s, env.author(), env.process_id(), round(checkout.client.time(), 3))
+
+
+async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence], renewal: Renewal) -> Decision:
+    deadline = renewal.deadline
+    give_up_at = checkout.env.now() + 2 * checkout.timeout_s
+
+    def is_worth_settling() -> bool:
+        return checkout.env.now() < give_up_at and not checkout.access.is_doubted
+
+    try:
+        return await commit_and_settle(checkout, request, [*fences, _Pending(deadline)], is_worth_settling)
+    except (Conflict, Unavailable):
+        await renewal.discard("it was refused")
+        raise
+    except LeaseLost as error:
+        is_late = deadline.has_ended
+        await renewal.discard("it was refused")
+        if is_late:
+            raise checkout.client.nothing_written() from error
+        if await checkout.read(grants.is_recovering, None):
+            raise Conflict("No lease is granted so soon after `recover`. Try later.", show_key(RECOVERY)) from error
+        raise
+    except BaseException:
+        renewal.stop("its grant was never confirmed")  # if it lands, it expires
+        raise
+
+
+async def acquire(
+    checkout: Checkout,
+    name: str,
+    ttl_s: float = DEFAULT_TTL_S,
+    wait_s: float = 0.0,
+    *,
+    fences: Sequence[Fence] = (),
+) -> HeldLease:
+    """Raises `LeaseHeld` only on evidence."""
+    ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
+    return await _Contender(checkout, name, ttl_s, fences).acquire(wait_s)
+
+
+class _Contender:
+    def __init__(self, checkout: Checkout, name: str, ttl_s: float, fences: Sequence[Fence]) -> None:
+        self._checkout = checkout
+        self._env = checkout.env
+        self._name = name
+        self._ttl_s = ttl_s
+        self._fences = fences
+        self._observations = Observations(checkout)
+        self._look_at = -math.inf  # when the heartbeat is next read
+        self._has_met_holder = False
+        self._is_unreadable = False
+        self._holder: Grant | None = None  # as the last try found it
+        self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
+
+    async def acquire(self, wait_s: float) -> HeldLease:
+        give_up_at, tries = self._env.now() + wait_s, 0
+        while True:
+            for fence in self._fences:
+                fence.check()
+            is_last = self._env.now() >= give_up_at
+            try:
+                return await self._try(must_look=is_last)
+            except LeaseHeld as held:
+                if is_last and not await self._is_worth_watching():
+                    raise
+                if not self._has_met_holder:
+                    logger.info("waiting: %s", held)
+                self._has_met_holder = True
+            except (Unavailable, OutcomeUnknown):
+                if not self._is_worth_retrying(give_up_at):
+                    raise
+            tries += 1
+            await self._pause(tries, give_up_at)
+
+    async def _is_worth_watching(self) -> bool:
+        """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
+        if (grant := self._holder) is None:
+            return False
+        seen = grant.token, self._observations.of(grant).etag
+        if self._suspected is None and await seems_abandoned(self._checkout, grant):
+            self._suspected = seen
+            logger.warning(
+                "%s seems to have stopped renewing %s; watching for up to %d s to make sure",
+                grant.holder,
+                describe(self._name),
+                math.ceil(self._observations.time_left_s(grant)),
+            )
+        return self._suspected == seen
+
+    def _is_worth_retrying(self, give_up_at: float) -> bool:
+        if self._suspected and self._holder:  # one failed read must not waste the watch
+            give_up_at = max(give_up_at, self._observations.of(self._holder).since + self._holder.ttl_s)
+        if self._is_unreadable:
+            return self._env.now() < give_up_at + min(_UNREADABLE_PATIENCE_S, self._checkout.timeout_s)
+        if give_up_at < math.inf:
+            return self._env.now() < give_up_at
+        # A wait without end is for a holder. It rides out an outage, but not a bucket that never worked or says no.
+        return self._has_met_holder and not self._checkout.client.was_denied
+
+    async def _try(self, must_look: bool) -> HeldLease:
+        checkout = self._checkout
+        while True:
+            self._is_unreadable = False
+            view, grant, recovery = await checkout.read(self._read, 0)
+            self._holder = grant
+            if recovery:
+                await self._sit_out_recovery(view, recovery)
+                continue
+            if grant:
+                await self._require_revoked(view, grant, must_look)
+            try:
+                return await claim(checkout, self._name, self._ttl_s, fences=self._fences, revoked=grant)
+            except Conflict as conflict:
+                if conflict.key not in (None, show_key(grants.lease_key(self._name)), show_key(RECOVERY)):
+                    raise
+
+    def _read(self, view: LocalView) -> tuple[LocalView, Grant | None, int]:
+        return view, grants.read_grant(view, self._name), version_of(view, RECOVERY)
+
+    async def _sit_out_recovery(self, view: LocalView, version: int) -> None:
+        self._observations.load()
+        left_s = self._observations.recovery_left_s(version)
+        self._observations.save(view)
+        if left_s > 0:
+            raise LeaseHeld(
+                f"The store was recovered, and a holder from before may still have {describe(self._name)}. "
+                f"This checkout can take leases in {math.ceil(left_s)} s."
+            )
+        with suppress(Conflict):
+            await self._checkout.commit(grants.ending_recovery(version))
+
+    async def _require_revoked(self, view: LocalView, grant: Grant, must_look: bool) -> None:
+        observations = self._observations
+        if must_look or self._env.now() >= self._look_at:
+            observations.load()
+            finding = await examine(self._checkout, grant, observations)
+            observations.save(view)
+            if finding is Sighting.REVOKED:
+                return
+            if finding is Sighting.UNKNOWN:
+                self._is_unreadable = True
+                raise self._checkout.client.unavailable(f"tell whether {describe(self._name)} is still held")
+            wait_s = min(_LONGEST_LOOK_S, grant.ttl_s / 6, observations.time_left_s(grant))
+            self._look_at = self._env.now() + wait_s
+        raise LeaseHeld(
+            f"{grant.holder} (process {grant.pid}) holds {describe(self._name)}, generation {grant.generation}. "
+            f"Wait for it, or try again: it can be taken {grant.ttl_s:g} s after its holder is seen to stop."
+        )
+
+    async def _pause(self, tries: int, give_up_at: float) -> None:
+        """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
+        header = self._checkout.replica.header
+        pause_s = backoff_s(self._env, tries, first_s=0.1, longest_s=header.poll_s if header else 1.0)
+        due_in_s = [at - self._env.now() for at in (self._look_at, give_up_at)]
+        await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

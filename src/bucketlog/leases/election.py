@@ -1,0 +1,112 @@
+"""Chooses the few sweepers that watch for the whole fleet. It is only advice: any number may watch safely.
+
+Each sweeper draws a rank between 0 and 1, and the lowest ranks take the seats in one small object. The seated ranks
+also tell a sweeper about how many stand before it, and it checks the seats that much less often. So the next in
+line step in quickly, and the fleet's checks grow only with the logarithm of its size.
+"""
+
+from typing import Final
+
+from msgspec import Struct
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.names import HEARTBEATS
+
+ROSTER: Final = HEARTBEATS + "watchers"
+SEATS: Final = 3
+_SWEEP_S: Final = 2.0
+_LAST_SWEEPING_PLACE: Final = 8
+_REFRESH_S: Final = 6.0
+_VACANT_AFTER_S: Final = 15.0
+_CHECK_S_PER_PLACE: Final = 1.0
+_LONGEST_CHECK_S: Final = 300.0
+_FIRST_CHECKS_S: Final = 1.0
+
+
+class _Seat(Struct, frozen=True, array_like=True):
+    rank: float
+    refreshed_at: float  # by the bucket's clock
+
+
+class _Seats(Struct, array_like=True):
+    seats: list[_Seat]
+
+
+class SweeperElection:
+    def __init__(self, checkout: Checkout) -> None:
+        self._checkout = checkout
+        self._env = checkout.env
+        self._rank = checkout.env.random.random()
+        self._place: float | None = None  # in line; None while seated or asking for a seat
+        self._failures = 0
+        self.is_seated = False
+        self.was_failing = False  # just before its last check
+        self.first_check_s = self._rank * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
+
+    @property
+    def sweep_s(self) -> float | None:
+        """How often to sweep, if at all. The next in line do so slowly, so as not to start from nothing."""
+        if self.is_seated:
+            return _SWEEP_S
+        return self._place * _CHECK_S_PER_PLACE if self._place and self._place < _LAST_SWEEPING_PLACE else None
+
+    async def check(self) -> float:
+        """Take, keep or give up a seat. Returns the seconds until the next check."""
+        self.was_failing = self._failures > 1
+        self._failures = 0 if await self._update() else self._failures + 1
+        if self._failures and self._place is None:  # so that failures never quicken the checks of those in line
+            longest_s = _REFRESH_S if self.is_seated else _VACANT_AFTER_S * 4
+            return backoff_s(self._env, self._failures, first_s=0.5, longest_s=longest_s)
+        usual_s = _REFRESH_S if self._place is None else min(_LONGEST_CHECK_S, self._place * _CHECK_S_PER_PLACE)
+        return usual_s * self._env.random.uniform(0.8, 1.2)
+
+    async def rewrite(self) -> None:
+        """Write the seats back as they are, to see that writes work. Raises `Unavailable` if they keep failing."""
+        client = self._checkout.client
+        seats, etag = await client.until_answered("read the watchers' seats", self._read)
+
+        async def write() -> Stored | Unknown | None:
+            reply = await self._write(seats, etag)
+            return None if isinstance(reply, Unknown) and reply.hint is Hint.RACED else reply  # another's write worked
+
+        await client.until_answered("write the watchers' seats", write)
+
+    async def _read(self) -> tuple[list[_Seat], str] | Unknown:
+        reply = await self._checkout.bucket.get(ROSTER, timeout_s=REQUEST_TIMEOUT_S)
+        if isinstance(reply, Fetched):
+            return self._decode(reply.body), reply.etag
+        if not isinstance(reply, Unknown):
+            return Unknown(Hint.FAILED, "a 304 that was not asked for")
+        return ([], CREATE) if reply.hint in (Hint.MISSING, Hint.DENIED) else reply
+
+    async def _write(self, seats: list[_Seat], etag: str) -> Stored | Unknown:
+        body = wrap(Kind.CENSUS, self._checkout.store_id, NO_LINEAGE, pack(_Seats(seats)))
+        return await self._checkout.bucket.put(ROSTER, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
+
+    async def _update(self) -> bool:
+        checkout = self._checkout
+        if isinstance(found := await self._read(), Unknown):
+            return False
+        seats, etag = found
+        now = checkout.client.time()
+        others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
+        seats = sorted([*others, _Seat(self._rank, now)], key=lambda seat: seat.rank)[:SEATS]
+        if self._rank > seats[-1].rank:
+            self.is_seated, self._place = False, SEATS * self._rank / max(seats[-1].rank, 1e-9)
+            return True
+        self._place = None
+        if not isinstance(await self._write(seats, etag), Stored):
+            return False
+        self.is_seated = True
+        return True
+
+    def _decode(self, body: bytes) -> list[_Seat]:
+        try:
+            return unpack(unwrap(Kind.CENSUS, self._checkout.store_id, body), _Seats).seats
+        except Corrupt:
+            return []

@@ -1,0 +1,212 @@
+"""Moves changes down the stack: from the tail into a run, from runs into larger runs, and into the parts.
+
+Each step builds beside the live files and swaps the state, so two processes may tidy at once.
+The lock only saves them the work. It also purges the files of what the store's history no longer holds.
+"""
+
+import os
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from functools import partial
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.local.disk import disk_errors, remove_tree, try_lock
+from bucketlog.local.files import Files
+from bucketlog.local.fold import fold
+from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
+from bucketlog.local.runs import (
+    first_to_merge,
+    fold_fullness,
+    is_one_runful,
+    merged_run,
+    require_digest,
+    run_of,
+    tables_digest,
+)
+from bucketlog.local.state import CopyState
+from bucketlog.local.stopping import Stopped, raise_if_stopped
+from bucketlog.local.table import Table
+from bucketlog.local.tail import Rounds
+from bucketlog.local.view import Tables
+
+_OVERDUE: Final = 4  # this far past a threshold, whoever holds the lock is taken to be stopped
+_OVERDUE_RUNS: Final = 32
+_OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so it can wait longer for its turn
+_CORES_PER_FLUSH: Final = 8
+_ASK_AGAIN_S: Final = 3.0
+_SWEEP_AGAIN_S: Final = 30.0
+_QUICK_FOLD_BYTES: Final = 16 << 20
+
+
+class Compactor:
+    def __init__(self, files: Files, unpin_old_files: Callable[[], object]) -> None:
+        self._unpin_old_files = unpin_old_files
+        self._files = files
+        self._tuning = files.env.tuning
+        self._sweep_at: float | None = None
+        self._ask_at = self._purge_at = 0.0
+
+    def _jitter(self, shelf_name: str) -> float:
+        """From 0.6 to 1, so that a fleet does not tidy in step. A shelf's name is random, and shared by processes."""
+        return 0.6 + 0.4 * int(shelf_name[:2], 16) / 255
+
+    def _tail_fullness(self, state: CopyState) -> float:
+        tuning = self._tuning
+        return max(
+            state.tail_changes / tuning.tail_changes,
+            state.tail_bytes / tuning.tail_bytes,
+            (state.position.round - state.base.round) / tuning.tail_rounds,
+        ) / self._jitter(state.runs)
+
+    def is_due(self, state: CopyState) -> bool:
+        now = self._files.env.now()
+        can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
+        can_sweep = self._sweep_at is not None and now >= self._sweep_at
+        can_purge = state.purged_round < state.history_round and now >= self._purge_at
+        return can_flush or can_sweep or can_purge or self._files.database.needs_checkpoint()
+
+    def sweep(self) -> None:
+        self._unpin_old_files()
+        self._sweep_at = None if self._files.sweep() else self._files.env.now() + _SWEEP_AGAIN_S
+
+    def compact(self, quick: bool, is_indexed: bool) -> None:
+        files = self._files
+        with disk_errors(files.folder):
+            lock = try_lock(files.folder / "tidy.lock", create=True)
+        try:
+            if lock is None and self._tail_fullness(files.state()) < _OVERDUE:
+                return
+            with suppress(Stopped):
+                if turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD):
+                    with closing(turn):
+                        self._flush_tail()
+                        is_overdue = len(files.consistently(files.tables).runs) >= _OVERDUE_RUNS
+                        if is_overdue or (lock and not quick):
+                            files.consistently(self._compact)
+                if lock:
+                    self.purge(quick)
+                self.sweep()
+                if files.database.needs_checkpoint():
+                    files.database.checkpoint()
+        finally:
+            if lock:
+                lock.close()
+
+    def purge(self, quick: bool) -> None:
+        """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later call does."""
+        files, database = self._files, self._files.database
+        state = files.state()
+        if state.purged_round >= (history_round := state.history_round):
+            return
+        self._purge_at = files.env.now() + _SWEEP_AGAIN_S
+        if state.folded_round < history_round:
+            if quick and self._tables_bytes() > _QUICK_FOLD_BYTES:
+                return
+            while files.state().base.round < state.position.round:
+                raise_if_stopped(files.closed)
+                files.consistently(self._flush)
+            files.consistently(partial(self._fold, is_wanted=True))
+        self._unpin_old_files()
+        if (state := files.state()).folded_round < history_round or not files.sweep():
+            return
+        remove_tree(files.folder / DOWNLOADS)
+        if cache := machine_cache(files.env, files.folder):
+            cache.trim(0)
+        forget_through = min(state.base.round, database.last_round_stored_with(history_round))
+        while not database.swap(state := files.state(), state, forget_through=forget_through):
+            raise_if_stopped(files.closed)
+        if database.erase_free_space():
+            while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
+                raise_if_stopped(files.closed)
+            self._purge_at = 0.0
+
+    def _tables_bytes(self) -> int:
+        tables = self._files.consistently(self._files.tables)
+        return sum(table.ref.size for table in (*tables.parts, *tables.runs))
+
+    def _turn_to_flush(self, overdue: float) -> PoolClaim | None:
+        """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores."""
+        env, folder = self._files.env, self._files.folder
+        cache = machine_cache(env, folder) if 1 <= self._tail_fullness(self._files.state()) < overdue else None
+        if cache is None:
+            return PoolClaim(folder, None)
+        turn = cache.claim(f"flush-{env.random.randrange(max(1, (os.cpu_count() or 1) // _CORES_PER_FLUSH))}")
+        if turn is None:
+            self._ask_at = env.now() + _ASK_AGAIN_S * env.random.uniform(0.5, 1.5)
+        return turn
+
+    def _flush_tail(self) -> None:
+        goal = self._files.state().position.round
+        while (state := self._files.state()).base.round < goal and self._tail_fullness(state) >= 1:
+            raise_if_stopped(self._files.closed)
+            self._files.consistently(self._flush)
+
+    def _flush(self, state: CopyState) -> None:
+        files, tables = self._files, self._files.tables(state)
+        rounds, change_count, expanded_bytes = Rounds(), 0, 0
+        for more in files.tail(state.base, state.position):
+            rounds.extend(more)
+            change_count += more.change_count
+            expanded_bytes += more.expanded_bytes
+            if is_one_runful(change_count, expanded_bytes, self._tuning):
+                break
+        if not rounds.frames:
+            return
+        table_set = files.new_table_set()
+        runs = table_set.seal([*tables.runs, *run_of(table_set, rounds, state.base.digest, tables)])
+        base = rounds.frames[-1].position(state.position.store_id)
+        forget_through = min(base.round, files.database.newest_forgettable(state.position.round))
+        while (now := files.state()).shelves == state.shelves:
+            left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
+            if files.database.swap(now, replace(now, runs=runs, base=base, **left), forget_through=forget_through):
+                remove_tree(files.folder / DOWNLOADS)  # a copy that moves on by replay has given up that restore
+                return
+
+    def _compact(self, state: CopyState) -> None:
+        files, tables = self._files, self._files.tables(state)
+        if not self._fold(state) and (first := first_to_merge(tables.runs, self._tuning)) is not None:
+            beneath = Tables(tables.parts, tables.runs[:first])
+            merged = merged_run(files.new_table_set(), beneath, tables.runs[first:], files.closed)
+            self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
+
+    def _fold(self, state: CopyState, *, is_wanted: bool = False) -> bool:
+        """False if it is not due, or must wait."""
+        files, tables = self._files, self._files.tables(state)
+        if (turn := self._turn_to_fold(state, tables, is_wanted)) is None:
+            return False
+        with closing(turn):
+            table_set = files.new_table_set()
+            parts = fold(table_set, tables, files.closed)
+        require_digest(tables_digest(Tables(parts)), tables_digest(tables))
+        self._replace_runs(state, tables.runs, [], table_set.seal(parts), state.base.round)
+        return True
+
+    def _turn_to_fold(self, state: CopyState, tables: Tables, is_wanted: bool) -> PoolClaim | None:
+        """A fold can wait: for room to spare, and for the machine's other checkouts to finish theirs."""
+        env, folder = self._files.env, self._files.folder
+        fullness = fold_fullness(tables, self._tuning) / self._jitter(state.parts)
+        if fullness < 1 and not is_wanted:
+            return None
+        self.sweep()  # a fold that was killed may have left as much again
+        with disk_errors(folder):
+            if env.free_disk_bytes(folder) < 2 * sum(table.ref.size for table in (*tables.parts, *tables.runs)):
+                return None
+        cache = machine_cache(env, folder) if fullness < _OVERDUE else None
+        return cache.claim("fold") if cache else PoolClaim(folder, None)
+
+    def _replace_runs(
+        self, began: CopyState, old: Sequence[Table], new: Sequence[Table], parts: str, folded_round: int
+    ) -> None:
+        """Runs that another process has added meanwhile stay on top."""
+        files = self._files
+        while (state := files.state()).parts == began.parts:
+            runs = files.tables(state).runs
+            if [run.ref for run in runs[: len(old)]] != [run.ref for run in old]:
+                return
+            table_set = files.new_table_set()
+            name = table_set.seal([*new, *runs[len(old) :]])
+            while (now := files.state()).shelves == state.shelves:
+                if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
+                    return

@@ -1,0 +1,209 @@
+"""A second copy of the records, built beside the live one from a snapshot's parts and the rounds after it."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from bucketlog.errors import Corrupt
+from bucketlog.local.copy import LocalCopy
+from bucketlog.local.digests import digest_after
+from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
+from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
+from bucketlog.local.runs import is_one_runful, run_of, tables_digest
+from bucketlog.local.state import Confirmation, CopyState, CopyStatus
+from bucketlog.local.state_db import EVERY_ROUND
+from bucketlog.local.table import Table, has_checksum
+from bucketlog.local.table_set import SHELVES
+from bucketlog.local.tail import Rounds
+from bucketlog.local.view import LocalView, Tables
+from bucketlog.protocol.frames import Frame, require_chained
+from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.manifest import PartRef, total_digest
+
+
+class StagedCopy:
+    """Get each of `wanted` by `adopt` or `save`, `apply` the rounds, then take its `view` or `publish` it.
+
+    Every method blocks. Parts may arrive from several threads, while another applies rounds other than a reset.
+    """
+
+    def __init__(self, local: LocalCopy, snapshot: SnapshotRef, parts: Sequence[PartRef]) -> None:
+        self._local = local
+        self._files = local.files
+        self._awaits_reset = bool(snapshot.reset_commit)
+        self.wanted = [part.at_version(snapshot.reset_commit) for part in parts]
+        if not self._awaits_reset and total_digest(self.wanted) != snapshot.position.digest:
+            raise _bad_snapshot()
+        self.position = snapshot.position
+        self._snapshot_round = snapshot.position.round
+        self._parts_shelf, self._runs_shelf = self._files.new_table_set(), self._files.new_table_set()
+        self._parts: dict[PartRef, Table] = {}
+        self._runs: list[Table] = []
+        self._digest = total_digest(self.wanted)  # of the parts and runs
+        self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
+        self._recent: list[Frame] = []
+        self._downloads = PartPool(local.folder / DOWNLOADS)
+        self._cache = machine_cache(local.env, local.folder) if parts else None
+        self._pools = [self._downloads, *([self._cache] if self._cache else [])]
+        self.claims = self._pools[-1]  # `adopt` will find what the holder of a claim here downloads
+        self._held: dict[tuple[bytes, int], Table] = {}
+        with suppress(Corrupt):
+            if state := self._files.database.state():
+                self._held = {part.ref.content: part for part in self._files.tables(state).parts}
+
+    def _sources(self, ref: PartRef) -> list[tuple[Path, PartRef]]:
+        """Where this machine may hold the part: in a pool, on any shelf, or as other bytes with the same records."""
+        folders = [*(pool.folder for pool in self._pools), *entries(self._local.folder / SHELVES)]
+        sources = [(folder / ref.checksum.hex(), ref) for folder in folders if folder != self._parts_shelf.path]
+        if twin := self._held.get(ref.content):
+            sources.append((twin.path, twin.ref))
+        return [(path, found) for path, found in sources if path.exists()]
+
+    def require_room(self) -> None:
+        with disk_errors(self._local.folder):
+            missing = sum(ref.size for ref in self.wanted if not self._sources(ref))
+        require_room(self._local.env, self._local.folder, missing)
+
+    def adopt(self, ref: PartRef) -> bool:
+        """Take the part from this machine, if a file here passes its checksum."""
+        with disk_errors(self._local.folder):
+            for source, found in self._sources(ref):
+                target = self._parts_shelf.path_of(found)
+                with suppress(OSError):
+                    link(source, target)
+                    if has_checksum(target, found):
+                        self._accept(ref, found)
+                        return True
+                    if any(source.parent == pool.folder for pool in self._pools):
+                        source.unlink()
+                target.unlink(missing_ok=True)
+        return False
+
+    def save(self, ref: PartRef, data: bytes) -> None:
+        """`data` must have passed its checksum."""
+        path = self._parts_shelf.path_of(ref)
+        require_room(self._local.env, self._local.folder, len(data))
+        with disk_errors(path):
+            path.write_bytes(data)
+            self._accept(ref, ref)
+
+    def sync(self, ref: PartRef) -> None:
+        """Start on what `publish` would otherwise wait for."""
+        with disk_errors(self._local.folder):
+            sync(self._parts[ref].path)
+
+    def _accept(self, ref: PartRef, found: PartRef) -> None:
+        self._parts[ref] = table = Table(self._parts_shelf, found)
+        if found is ref:
+            for pool in self._pools:
+                pool.offer(table.path, ref)
+
+    def _tables(self) -> Tables:
+        return Tables([self._parts[ref] for ref in self.wanted], list(self._runs))
+
+    def apply(self, frames: Sequence[Frame], attachments: Mapping[str, bytes]) -> None:
+        require_chained(frames)
+        if frames and not frames[0].follows(self.position):
+            raise _bad_snapshot()
+        for frame in frames:
+            if frame.is_reset != self._awaits_reset:
+                raise _bad_snapshot()
+            rounds = Rounds.of([frame], attachments)
+            if self._awaits_reset:
+                self._check_reset(rounds)
+                self._awaits_reset = False
+            self._backlog.extend(rounds)
+            self._backlog_changes += frame.change_count + 1
+            self._backlog_bytes += rounds.expanded_bytes
+            if is_one_runful(self._backlog_changes, self._backlog_bytes, self._local.env.tuning):
+                self._flush()
+        if frames:
+            self.position = frames[-1].position(self.position.store_id)
+            self._recent = [*self._recent, *frames][-self._local.env.tuning.kept_rounds :]
+
+    def _check_reset(self, reset: Rounds) -> None:
+        """No position vouches for a reset's snapshot, but the reset's own digest does."""
+        before = LocalView(CopyStatus(self.position, "", None), self._tables())
+        if digest_after(before, self._digest, reset.changes()) != reset.frames[0].digest:
+            raise _bad_snapshot()
+
+    def _flush(self) -> None:
+        if self._backlog.frames:
+            self._runs += run_of(self._runs_shelf, self._backlog, self._digest, None)
+            self._digest = self._backlog.frames[-1].digest
+        self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
+
+    def view(self) -> LocalView:
+        """The staged records. Its files stay while it is referenced."""
+        if self._awaits_reset:
+            raise _bad_snapshot()
+        self._flush()
+        tables = self._tables()
+        if tables_digest(tables) != self.position.digest:
+            raise _bad_snapshot()
+        return LocalView(CopyStatus(self.position, "", None), tables)
+
+    def release_downloads(self) -> None:
+        """Once no retry will need them."""
+        self._held = {}
+        remove_tree(self._downloads.folder)
+        if self._cache:
+            self._cache.trim(self._local.env.tuning.cache_bytes)
+
+    def publish(self, confirmation: Confirmation | None, inline: Sequence[Frame], *, repair: bool) -> bool:
+        """Make this the live copy, in one step. False if the live copy is too far ahead to be replaced.
+
+        `inline` are frames that end at the stage's position, kept for `recent_frames` if they reach further back.
+        """
+        database, boot_id, tables = self._files.database, self._local.env.boot_id(), self.view().tables
+        recent = max(self._recent, list(inline), key=len)
+        shelves = self._parts_shelf.seal(tables.parts), self._runs_shelf.seal(tables.runs)
+        while True:
+            held = self._readable_state(repair)
+            state, later = CopyState(self.position, *shelves, self.position), Rounds()
+            if held and (held.position.commit, held.position.round) >= (self.position.commit, self.position.round):
+                if held.position.round == self.position.round and held.position != self.position:
+                    raise self._local.diverged(self.position.round)
+                if not repair:
+                    return False
+                try:  # rounds that arrived during the repair are carried over
+                    for rounds in self._files.tail(self.position, held.position):
+                        later.extend(rounds)
+                except Corrupt:
+                    return False
+                if any(frame.is_reset for frame in later.frames):
+                    return False
+                sizes = {"tail_changes": later.change_count, "tail_bytes": later.expanded_bytes}
+                state = replace(held, parts=state.parts, runs=state.runs, base=self.position, **sizes)
+            folded = self._snapshot_round
+            purged = held.purged_round if held else min([folded, *(frame.round - 1 for frame in recent[:1])])
+            state = replace(state, folded_round=folded, purged_round=min(purged, folded))
+            added = Rounds([*recent, *later.frames], later.attachments)
+            state = state.confirmed(confirmation, boot_id)
+            may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
+            if (
+                database.swap_or_replace(held, state, added)
+                if may_replace
+                else database.swap(held, state, added, EVERY_ROUND)
+            ):
+                database.make_durable()
+                return True
+
+    def _readable_state(self, repair: bool) -> CopyState | None:
+        try:
+            held = self._files.database.state()
+        except Corrupt:
+            if not repair:
+                raise
+            return None
+        if held is None:
+            self._files.database.create()
+        elif held.position.store_id != self.position.store_id:
+            raise self._local.diverged(0)
+        return held
+
+
+def _bad_snapshot() -> Corrupt:
+    return Corrupt("A snapshot in the bucket does not agree with the log. Run `bucketlog verify --bucket`.")

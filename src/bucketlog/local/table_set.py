@@ -1,0 +1,139 @@
+"""A shelf is a folder of tables. Shelves share tables by hard links, so the file system counts the references.
+
+Two locks keep a shelf: its builder's, on the folder, and its readers', on its list. A sweeper takes the
+readers' lock only once the shelf can never be current again, so a stopped sweeper blocks no reader.
+"""
+
+import os
+import weakref
+from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from msgspec import Struct
+
+from bucketlog.environment import Environment
+from bucketlog.errors import Corrupt
+from bucketlog.local.disk import (
+    Descriptor,
+    damaged,
+    disk_errors,
+    entries,
+    link,
+    remove_tree,
+    require_room,
+    sync,
+    try_lock,
+)
+from bucketlog.local.table import Table
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.manifest import PartRef
+
+SHELVES: Final = "shelves"
+_LIST: Final = "list"
+
+
+class _List(Struct, array_like=True):
+    refs: list[PartRef]
+
+
+class TableSet:
+    """`Shelf(path, env)` takes no lock: it is for a worker whose parent holds the shelf."""
+
+    def __init__(self, path: Path, env: Environment, lock: Descriptor | None = None) -> None:
+        self.path = path
+        self.env = env
+        self._lock = lock
+        self._cancel_removal: Callable[[], object] = lambda: None
+
+    @classmethod
+    def create(cls, folder: Path, env: Environment) -> "TableSet":
+        """An empty shelf. Unless it is sealed, it is deleted once neither it nor its tables are referenced."""
+        with disk_errors(folder):
+            while True:
+                path = folder / SHELVES / env.random.randbytes(16).hex()
+                path.mkdir(parents=True)
+                with suppress(FileNotFoundError):  # a sweeper may come between the two steps
+                    if (lock := try_lock(path)) and path.exists():
+                        break
+        table_set = cls(path, env, lock)
+        table_set._cancel_removal = weakref.finalize(table_set, _remove_own, path, os.getpid()).detach
+        return table_set
+
+    def path_of(self, ref: PartRef) -> Path:
+        return self.path / ref.checksum.hex()
+
+    def take(self, tables: Iterable[Table]) -> list[Table]:
+        """The same tables, held by this shelf."""
+        taken = []
+        for table in tables:
+            try:
+                with suppress(FileExistsError):
+                    link(table.path, self.path_of(table.ref))
+            except OSError as error:
+                raise table.failure(error) from error
+            taken.append(Table(self, table.ref))
+        return taken
+
+    def seal(self, tables: Sequence[Table]) -> str:
+        """Hold just these tables, durably. Returns the name by which the state may then refer to them."""
+        held = {table.path for table in self.take(tables)}
+        listing = _List([table.ref for table in tables])
+        data = wrap(Kind.LOCAL_STATE, bytes.fromhex(self.path.name), NO_LINEAGE, pack(listing))
+        require_room(self.env, self.path, len(data))
+        with disk_errors(self.path):
+            for path in entries(self.path):
+                if path not in held:
+                    path.unlink()
+            (self.path / _LIST).write_bytes(data)
+            for path in *entries(self.path), self.path, self.path.parent:
+                sync(path)
+        self._cancel_removal()
+        return self.path.name
+
+
+def _remove_own(path: Path, pid: int) -> None:
+    if pid == os.getpid():  # not in a forked child
+        remove_tree(path)
+
+
+def open_shelf(folder: Path, name: str, env: Environment) -> list[Table]:
+    """A sealed shelf's tables, pinned while any is referenced. `Corrupt` may only mean that the state has moved on."""
+    path = folder / SHELVES / name / _LIST
+    with disk_errors(path):
+        try:
+            lock = try_lock(path, shared=True)
+            data = path.read_bytes()  # by name, which shows that no sweeper came before the lock
+        except FileNotFoundError:
+            lock = None
+    if lock is None:
+        raise damaged(f"{path} is missing")
+    try:
+        refs = unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(name), data), _List).refs
+    except Corrupt as error:
+        raise damaged(f"{path}: {error}") from error
+    table_set = TableSet(path.parent, env, lock)
+    return [Table(table_set, ref) for ref in refs]
+
+
+def has_sealed_table_set(folder: Path) -> bool:
+    return any((path / _LIST).exists() for path in entries(folder / SHELVES))
+
+
+def sweep(folder: Path, current: Callable[[], Collection[str]], make_durable: Callable[[], None]) -> bool:
+    """Delete the shelves that are neither current nor locked. False if a lock kept one."""
+    clean = True
+    for path in entries(folder / SHELVES):
+        if path.name in current():
+            continue
+        with disk_errors(path), suppress(FileNotFoundError):
+            if (builder_lock := try_lock(path)) is None:
+                clean = False
+            elif path.name not in current():  # its builder may have published it just now
+                make_durable()  # or a power cut could bring back a state that names it
+                if reader_lock := try_lock(path / _LIST, create=True):
+                    remove_tree(path)
+                clean &= reader_lock is not None
+            del builder_lock
+    return clean

@@ -1,1 +1,0 @@
-"""The commit log in the bucket: following it, restoring from it and writing to it."""

@@ -1,0 +1,183 @@
+"""Deletes what the log no longer needs.
+
+It first commits a floor. From then on no head can begin to refer to an object named below it, so those that the
+floor's head does not refer to are garbage for ever, however long the collector is paused before it deletes them.
+"""
+
+import math
+import re
+from collections.abc import Callable, Sequence
+from datetime import datetime
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Listed
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt, Error, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.history.reading import replanning
+from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.maintenance import census
+from bucketlog.maintenance.forgetting import cut_oldest_segment, leave_trail, let_followers_pass
+from bucketlog.maintenance.retention import plan_floor, time_to_age_by
+from bucketlog.protocol import names
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Configure, RaiseFloor, SnapshotRef
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.segments import oldest_attachment
+from bucketlog.replica.restore import read_manifest
+from bucketlog.snapshots.reports import Collection, spell_span
+from bucketlog.tasks import in_lanes
+from bucketlog.transfer.workspace import sweep_workspaces
+from bucketlog.writer.pending import Fence
+
+_OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
+_PROBE_LIFETIME_S = 600.0
+
+
+async def collect(
+    checkout: Checkout,
+    *,
+    dry_run: bool = False,
+    history_s: float | None = None,
+    remember: bool = False,
+    fences: Sequence[Fence] = (),
+) -> Collection:
+    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be."""
+    before = await checkout.head()
+    collector = _Collector(checkout, before, history_s, remember, fences)
+    if dry_run:
+        return await collector.rehearse()
+    try:
+        return await collector.run()
+    except Error as error:
+        if not collector.done or isinstance(error, OutcomeUnknown):
+            raise
+        cause = checkout.client.reason() if isinstance(error, Unavailable) else f" ({type(error).__name__})"
+        raise Unfinished(
+            f"The collection {', '.join(collector.done)}, and then failed{cause}. Run it again to finish."
+        ) from error
+
+
+class _Collector:
+    def __init__(
+        self, checkout: Checkout, before: Head, history_s: float | None, remember: bool, fences: Sequence[Fence]
+    ) -> None:
+        self._checkout = checkout
+        self._client = checkout.client
+        self._before = before
+        self._fences = fences
+        self._history_s = before.index.history_s if history_s is None else history_s
+        self._changes_setting = remember and self._history_s != before.index.history_s
+        self._floor = self._plan(before)
+        self._oldest = self._as_planned(before).index.snapshots[0]
+        self._drops_history = self._oldest != before.index.snapshots[0]
+        self.done: list[str] = []  # what it has changed that users can see
+
+    async def rehearse(self) -> Collection:
+        head, garbage = await self._survey(self._as_planned)
+        return self._report(head, garbage, 0, dry_run=True)
+
+    async def run(self) -> Collection:
+        checkout = self._checkout
+        for fence in self._fences:
+            fence.check()
+        if self._drops_history or self._changes_setting:
+            await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
+        if self._drops_history:
+            await leave_trail(checkout, self._before, self._oldest.position.round)
+            await let_followers_pass(checkout, self._before, self._oldest.position.round)
+        await self._change_history()
+        if await cut_oldest_segment(checkout, self._commit) or self._drops_history:
+            # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
+            head = await checkout.head()
+            if (floor := self._plan(head).floor) > head.index.floor:
+                await checkout.commit(Request(edit=RaiseFloor(floor, []), lineage=head.position.lineage), self._fences)
+        head, garbage = await self._survey(lambda head: head)
+        await self._client.delete([entry.key for entry in garbage])
+        heartbeats = await delete_dead_heartbeats(checkout)
+        await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
+        try:
+            await checkout.env.offload(checkout.local.purge)
+        except Corrupt as error:
+            checkout.note_damage(error)
+        return self._report(head, garbage, heartbeats, dry_run=False)
+
+    async def _change_history(self) -> None:
+        if self._changes_setting:
+            span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
+            # An edit takes no commit, so it would not show in the log.
+            await self._commit(Request(message=f"gc: keep {span} of history from now on, in place of {old_span}"))
+            self.done.append("was announced in the log")
+            await self._commit(Request(edit=Configure(history_s=self._history_s)))
+            self.done.append(f"set the store to keep {span} of history")
+        await self._commit(Request(edit=self._floor))
+        if self._drops_history:
+            self.done.append(f"dropped the history before commit {self._oldest.commit}")
+
+    async def _commit(self, request: Request) -> None:
+        await self._checkout.commit(replace(request, lineage=self._before.position.lineage), self._fences)
+
+    def _plan(self, head: Head) -> RaiseFloor:
+        return plan_floor(head, time_to_age_by(head, self._client.clock), self._history_s, self._checkout.env.tuning)
+
+    def _as_planned(self, head: Head) -> Head:
+        return replace(head, index=self._floor.apply(head.index, head.position) or head.index)
+
+    async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
+        async def find(head: Head) -> tuple[Head, list[Listed]]:
+            is_garbage = await _garbage_test(self._client, head := edited(head), self._history_s)
+            return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
+
+        head, garbage = await replanning(self._checkout, find)
+        return head, garbage + await _leftovers(self._client, head)
+
+    def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
+        size, dropped = sum(entry.size for entry in garbage), len(self._floor.drop_snapshots)
+        return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
+
+
+async def _garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
+    """Raises unless every manifest was read."""
+    index = head.index
+    needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
+
+    async def add_parts(snapshot: SnapshotRef) -> None:
+        needed.update([part.key for part in (await read_manifest(client, snapshot)).parts])
+
+    await in_lanes(index.snapshots, add_parts)
+    in_use = [oldest_attachment(head.frames), *(segment.oldest_attachment for segment in index.segments)]
+    attachment_floor = min([index.floor, *(round for round in in_use if round is not None)])
+    # What a recovery left behind may hold saved writes that it lacks, so people get the length of the history to look.
+    recoveries = {lineage.commit for lineage in index.lineages if lineage.cause == "recover"}
+    begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
+    recent = [ref for ref in index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
+    spared_below = recent[-1].position.round if recent else 0
+
+    def is_garbage(key: str) -> bool:
+        floor, round = attachment_floor if "/attachments/" in key else index.floor, names.round_of(key)
+        return round is not None and spared_below <= round < floor and key not in needed
+
+    return is_garbage
+
+
+async def _leftovers(client: BucketClient, head: Head) -> list[Listed]:
+    """Objects that the log never refers to. Deleting one too soon would cost only a retry."""
+    tuning, now = client.env.tuning, client.time()
+
+    def age_s(entry: Listed) -> float:
+        return now - datetime.fromisoformat(entry.modified).timestamp()
+
+    def is_dead_post(entry: Listed) -> bool:
+        if (round := names.round_of(entry.key)) is None:
+            return False
+        is_past = round + tuning.window_rounds <= head.position.round or round < head.index.history_round
+        return is_past or age_s(entry) > tuning.proposal_lifetime_s
+
+    probes = [entry for entry in await client.listing(names.PROBES) if _OWN_PROBE.fullmatch(entry.key)]
+    found = [entry for entry in probes if age_s(entry) > _PROBE_LIFETIME_S]
+    found += [entry for entry in await client.listing(census.MARKERS) if census.is_stale(entry.key, now, tuning)]
+    posts = [entry for entry in await client.listing(names.INBOX) if is_dead_post(entry)]
+    # Deletes count against the bucket's write limit, so in a burst they wait, unless it never ends.
+    spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) else -math.inf
+    return found + [post for post in posts if age_s(post) > spared_s]

@@ -1,0 +1,181 @@
+"""Does the store's upkeep unasked. Every open database has a maintainer, and nearly all of them do nothing.
+
+Whoever sealed the newest segment has just seen all of `head`, can write, and is the only one: it goes first.
+The others step in only if a chore stays due through a random wait, which few draw short.
+The lease only spares them duplicate work. Safety rests on the edits of the index, which any of them may propose.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from bucketlog.bucket.client import logger
+from bucketlog.bucket.retry import backoff_s
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
+from bucketlog.leases import grants
+from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer
+from bucketlog.maintenance.stagger import staggered_s
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import version_of
+from bucketlog.tasks import stop
+from bucketlog.tuning import Tuning
+from bucketlog.writer.pending import Fence
+
+_STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
+_LOOK_AFTER_ROUNDS = 64
+_LONGEST_REST_S = 3600.0
+
+
+class Maintainer:
+    def __init__(self, checkout: Checkout) -> None:
+        self._checkout = checkout
+        self._env = checkout.env
+        self._tuning = checkout.env.tuning
+        self._head: Head | None = None  # the newest that was read whole
+        self._looked_at: Position | None = None
+        self._look_after = self._env.random.uniform(1, 4)  # segments' worth of log
+        self._served_segment = ""
+        self._act_at: float | None = None
+        self._waits_for_generation: int | None = None  # None while it waits only to look
+        self._examined = 0  # the last generation whose heartbeat it read
+
+    async def run(self) -> None:
+        failures = 0
+        while True:
+            await asyncio.sleep(self._tuning.upkeep_check_s)
+            try:
+                if await self._step():
+                    failures = 0
+            except Error as error:
+                failures, is_denied = failures + 1, self._checkout.client.was_denied  # as for a read-only checkout
+                (logger.debug if is_denied else logger.info)("upkeep will be tried again later: %s", error)
+                first_s = self._tuning.upkeep_stagger_s * (64 if is_denied else 1)
+                await asyncio.sleep(backoff_s(self._env, failures, first_s=first_s, longest_s=_LONGEST_REST_S))
+
+    async def _step(self) -> bool:
+        """Whether it did any chore."""
+        replica, now = self._checkout.replica, self._env.now()
+        if replica.header is None or replica.is_damaged or self._checkout.follower.error:
+            return False
+        self._head = head = replica.head or self._head
+        if replica.head or self._looked_at is None:
+            self._looked_at = replica.header.position
+        if head and is_sealer(self._checkout, head) and head.index.segments[-1].key != self._served_segment:
+            self._served_segment = head.index.segments[-1].key
+            return bool(self._due(head, is_sealer=True) and await self._keep_up())
+        is_due = head is not None and bool(self._due(head, is_sealer=False))
+        if not (is_due or self._has_moved_far(self._looked_at, replica.header.position)):
+            self._act_at = None
+        elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
+            self._wait_for_others(is_due)
+        elif now >= self._act_at:
+            self._act_at = None
+            if is_due and self._waits_for_generation is not None:
+                return await self._keep_up()
+            if not replica.header.is_crowded(self._checkout.client.time(), self._tuning):
+                self._head = await self._checkout.head()
+                self._looked_at = self._head.position
+        return False
+
+    def _due(self, head: Head, *, is_sealer: bool) -> list[Chore]:
+        return due_chores(head, self._checkout.client.clock, self._tuning, is_sealer=is_sealer)
+
+    def _has_moved_far(self, before: Position, now: Position) -> bool:
+        """Polls read only the front of `head`, which does not show what is due."""
+        segments = (now.log_bytes - before.log_bytes) / self._tuning.seal_bytes
+        return max(segments, (now.round - before.round) / _LOOK_AFTER_ROUNDS / 2) >= self._look_after
+
+    def _wait_for_others(self, is_due: bool) -> None:
+        longest_s = self._tuning.upkeep_stagger_s
+        self._waits_for_generation = self._holder() if is_due else None
+        if self._waits_for_generation:
+            longest_s *= _STAGGERS_WHILE_HELD
+        wait_s = staggered_s(self._env, longest_s) if is_due else self._env.random.uniform(0.25, 1) * longest_s
+        self._act_at = self._env.now() + wait_s
+
+    def _holder(self) -> int:
+        """The generation of the lease, or of the wait after a recovery; 0 if it is free."""
+        view = self._checkout.local.view()
+        return version_of(view, grants.lease_key(grants.MAINTENANCE)) or version_of(view, grants.RECOVERY)
+
+    async def _keep_up(self) -> bool:
+        generation = self._holder()
+        if not self._checkout.replica.swapped_round:
+            await self._checkout.access.require()  # cheaper for a read-only checkout than asking for the lease
+        done = await keep_up(self._checkout)
+        self._head = self._checkout.replica.head or self._head
+        if not done and generation and self._holder() == generation:
+            # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
+            is_first_look, self._examined = self._examined != generation, generation
+            if is_first_look:
+                self._waits_for_generation = generation
+                self._act_at = self._env.now() + _ttl_s(self._tuning) * 1.1
+        return bool(done)
+
+
+async def keep_up(
+    checkout: Checkout, *, only_overdue: bool = False, eager: bool = False, fences: Sequence[Fence] = ()
+) -> list[Chore]:
+    """Do what is due, and say what was done. Nothing is, while another process holds the lease."""
+    done: list[Chore] = []
+    try:
+        await _do_what_is_due(checkout, only_overdue, eager, fences, done)
+    except Unavailable as error:
+        if not done:
+            raise
+        raise Unfinished(f"Upkeep did the {' and '.join(done)}, and then failed{checkout.client.reason()}.") from error
+    return done
+
+
+async def _do_what_is_due(
+    checkout: Checkout, only_overdue: bool, eager: bool, fences: Sequence[Fence], done: list[Chore]
+) -> None:
+    from bucketlog.leases.acquire import acquire
+
+    head = await checkout.head()
+    chores = chores_for(checkout, head, only_overdue, eager)
+    if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
+        await _do(checkout, chores.pop(0), fences)
+        done.append(Chore.MERGE)
+    if not chores:
+        return
+    try:
+        lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
+    except LeaseHeld:
+        return
+
+    async def work() -> None:
+        for chore in Chore:  # each may make the next due, and the last holder may just have done them all
+            if chore in chores_for(checkout, await checkout.head(), only_overdue, eager):
+                await _do(checkout, chore, fences)
+                done.append(chore)
+
+    working, lost = asyncio.create_task(work()), asyncio.create_task(lease.lost())
+    try:
+        await asyncio.wait([working, lost], return_when=asyncio.FIRST_COMPLETED)
+        if working.done():
+            working.result()
+    finally:
+        await stop(working, lost)
+        await lease.abandon()
+
+
+def _ttl_s(tuning: Tuning) -> float:
+    return min(grants.DEFAULT_TTL_S, tuning.max_ttl_s)
+
+
+async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> None:
+    from bucketlog.history.reading import replanning
+    from bucketlog.maintenance.collection import collect
+    from bucketlog.maintenance.merging import merge_segments
+    from bucketlog.maintenance.snapshots import take_snapshot
+
+    logger.info("upkeep: %s", chore)
+    match chore:
+        case Chore.MERGE:
+            await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.replica.head)
+        case Chore.SNAPSHOT:
+            await take_snapshot(checkout, fences=fences)
+        case Chore.COLLECT:
+            await collect(checkout, fences=fences)

@@ -1,0 +1,61 @@
+"""Decides, from one version of `head`, how much of the past to let go. Time only spares readers and uploads."""
+
+import math
+from itertools import pairwise
+
+from bucketlog.bucket.timekeeping import PROOF_S, Timekeeper
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Index, RaiseFloor, SnapshotRef
+from bucketlog.tuning import Tuning
+
+
+def time_to_age_by(head: Head, clock: Timekeeper) -> float:
+    """A time that two sources say has come. Only by this may the past be called old."""
+    earliest, _ = clock.proven_bounds()
+    if earliest < head.index.snapshots[0].position.time:
+        # This machine's date is before all of the history, so the log must bear the bucket out in its place.
+        # Its newest times will not do, since the same wrong dates may have gone into them.
+        return max([earliest, *(time for time, _ in dated_rounds(head) if time <= clock.time() - PROOF_S)])
+    return earliest
+
+
+def plan_floor(head: Head, now: float, history_s: float, tuning: Tuning) -> RaiseFloor:
+    """`now` comes from `time_to_age_by`."""
+    grace_s = min(tuning.collect_grace_s, history_s)
+    floor = _round_at(head, now - grace_s) if grace_s else head.position.round
+    return RaiseFloor(floor, unwanted_snapshots(head.index, now, history_s, tuning))
+
+
+def unwanted_snapshots(index: Index, now: float, history_s: float, tuning: Tuning) -> list[str]:
+    """The oldest that stays is from before the history begins, so that every commit in it can be rebuilt."""
+    snapshots, grace_s = index.snapshots, min(tuning.snapshot_every_s, history_s)
+    begins_at = now - history_s if history_s else math.inf
+    oldest = max((n for n, snapshot in enumerate(snapshots) if _made_at(snapshot) <= begins_at), default=0)
+    unwanted = [snapshot.key for snapshot in snapshots[:oldest]]
+    kept_at = _made_at(snapshots[oldest])
+    for snapshot, successor in pairwise(snapshots[oldest + 1 :]):
+        is_spaced = abs(_made_at(snapshot) - kept_at) >= history_s / tuning.kept_snapshots
+        if snapshot.reset_commit or is_spaced:  # no replay can pass a reset without its snapshot
+            kept_at = _made_at(snapshot)
+        elif _made_at(successor) <= now - grace_s:
+            unwanted.append(snapshot.key)
+    return unwanted
+
+
+def _made_at(snapshot: SnapshotRef) -> float:
+    """Two readings, so that one which was behind does not make it look old."""
+    return max(snapshot.time, snapshot.position.time)
+
+
+def _round_at(head: Head, time: float) -> int:
+    """A round that had been made by then. An upload that began later is named at or above it."""
+    return max((round for made_at, round in dated_rounds(head) if made_at <= time), default=0)
+
+
+def dated_rounds(head: Head) -> list[tuple[float, int]]:
+    marks = [(segment.last_time, segment.last_round) for segment in head.index.segments]
+    marks += [(frame.time, frame.round) for frame in head.frames]
+    marks += [(snapshot.position.time, snapshot.position.round) for snapshot in head.index.snapshots]
+    if collected := head.index.collected:
+        marks.append((collected.time, collected.round))
+    return marks

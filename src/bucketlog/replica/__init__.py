@@ -1,0 +1,1 @@
+"""The read side: keeps a local copy in step with the log."""

@@ -1,0 +1,162 @@
+"""Brings a local copy up to one version of `head`, by the cheaper of replay and restore."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import aclosing, suppress
+from functools import partial
+
+from bucketlog.bucket.client import BucketClient, logger
+from bucketlog.errors import Corrupt, HistoryGone
+from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.progress import Progress
+from bucketlog.protocol import divergence
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import Position
+from bucketlog.replica.rounds import read_attachments, read_rounds
+
+# A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
+# The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.
+_REPLAY_COST_PER_BYTE = 16
+_CHECK_BEAT_S = 0.25
+
+
+class CatchUp:
+    def __init__(self, client: BucketClient, local: LocalCopy) -> None:
+        self._client = client
+        self._local = local
+        self._tailfuls = 0.0  # applied by this catch-up since it last tidied
+        self.left_uncompacted = False  # it made runs, and did not merge them
+        self.progress: Progress | None = None
+        self.limit_bytes_per_s: float | None = None
+
+    async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
+        for batch in _split_after_attachments(frames):
+            attachments = await read_attachments(self._client, store_id, batch[-1:])
+            is_last = batch[-1] is frames[-1]
+            self._local.append(batch, attachments, confirmation if is_last else None)
+            if is_last and confirmation:
+                self._tailfuls = 0.0
+            else:
+                await self._bound_the_tail(batch)
+
+    async def _bound_the_tail(self, applied: list[Frame]) -> None:
+        """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later."""
+        tuning = self._client.env.tuning
+        changes = sum(frame.change_count for frame in applied)
+        self._tailfuls += max(changes / tuning.tail_changes, len(applied) / tuning.tail_rounds)
+        if self._tailfuls >= 1 and self._local.needs_compacting():
+            self._tailfuls, self.left_uncompacted = 0.0, True
+            with suppress(Corrupt):  # whoever next reads the damaged file starts the repair
+                await self._client.env.offload(partial(self._local.compact, quick=True))
+
+    async def reach(self, held: Position, head: Head, confirmation: Confirmation) -> None:
+        if self._restore_is_cheaper(held, head):
+            await self.require_prefix(held, head)
+        elif await self._replay(held, head):
+            self._local.confirm(confirmation)
+            self._tailfuls = 0.0
+            return
+        await self.restore(head, confirmation)
+
+    async def restore(self, head: Head, confirmation: Confirmation, *, repair: bool = False) -> None:
+        from bucketlog.replica.restore import restore
+
+        await restore(
+            self._client,
+            self._local,
+            head,
+            confirmation,
+            repair=repair,
+            progress=self.progress,
+            limit_bytes_per_s=self.limit_bytes_per_s,
+        )
+
+    async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
+        """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
+        if await self._is_in_history(held, head):
+            return
+        if not is_damaged:
+            await self._require_own_digest()
+        if not await self._is_remembered(held, head):
+            try:
+                await self.keep_copy()
+            except Corrupt:
+                if not is_damaged:
+                    raise
+
+    async def is_proven_prefix(self, held: Position, head: Head) -> bool:
+        """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
+        return await self._is_in_history(held, head) or await self._is_remembered(held, head)
+
+    async def _is_in_history(self, held: Position, head: Head) -> bool:
+        if divergence.require_ancestor(held, head):
+            return True
+        try:
+            async with aclosing(read_rounds(self._client, head, held.round, held.round + 1)) as batches:
+                async for frames in batches:
+                    divergence.require_follows(held, frames[0])
+        except HistoryGone:
+            return False
+        return True
+
+    async def _is_remembered(self, held: Position, head: Head) -> bool:
+        from bucketlog.replica.trail import is_on_trail
+
+        is_prefix = divergence.has_same_records(held, head) or await is_on_trail(self._client, head, held)
+        if is_prefix is False:
+            raise divergence.other_history(held)
+        return bool(is_prefix)
+
+    async def keep_copy(self) -> None:
+        from bucketlog.replica.kept import keep_copy
+
+        path = await self._client.env.offload(partial(keep_copy, self._local))
+        logger.warning(
+            "This checkout is too old to compare with the log, so its records are kept in %s before it catches up. "
+            "Unless the bucket has lost writes, you can delete that folder.",
+            path,
+        )
+
+    async def _require_own_digest(self) -> None:
+        checking = asyncio.create_task(self._client.env.offload(lambda: self._local.check(thorough=True)))
+        try:
+            while not (await asyncio.wait([checking], timeout=_CHECK_BEAT_S))[0]:
+                self._client.progress += 1  # on a large copy it outlasts any timeout, but it is not a stall
+            checking.result()
+        except Corrupt as error:
+            finding = f"it is too old to compare with the log, and its records do not match its own digest ({error})"
+            raise divergence.diverged(finding) from error
+        finally:
+            checking.cancel()
+
+    def _restore_is_cheaper(self, held: Position, head: Head) -> bool:
+        snapshots = head.index.snapshots
+        if any(snapshot.reset_commit and snapshot.position.round >= held.round for snapshot in snapshots):
+            return True
+        if held.round < snapshots[0].position.round and held.round + 1 < head.index.first_round:
+            return True
+        later = [snapshot for snapshot in snapshots if snapshot.position.round >= held.round] or snapshots[-1:]
+        spared_bytes = snapshots[-1].position.log_bytes - held.log_bytes
+        spared_bytes += snapshots[-1].attached_bytes - later[0].attached_bytes  # at least
+        return spared_bytes * _REPLAY_COST_PER_BYTE > snapshots[-1].size + self._client.env.tuning.replay_bias_bytes
+
+    async def _replay(self, held: Position, head: Head) -> bool:
+        """False on meeting a reset, which only a restore can pass."""
+        async with aclosing(read_rounds(self._client, head, held.round)) as batches:
+            async for frames in batches:
+                divergence.require_follows(held, frames[0])
+                if any(frame.is_reset for frame in frames):
+                    return False
+                await self.apply(frames, held.store_id, None)
+                held = frames[-1].position(held.store_id)
+        return True
+
+
+def _split_after_attachments(frames: list[Frame]) -> Iterator[list[Frame]]:
+    """So that only one round's attachments are in memory at a time."""
+    start = 0
+    for end, frame in enumerate(frames, 1):
+        if frame.has_attachments or end == len(frames):
+            yield frames[start:end]
+            start = end

@@ -1,0 +1,255 @@
+"""Keeps a local copy in step with `head`. The copy changes only here, by applying the log."""
+
+import asyncio
+import math
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing, suppress
+from functools import partial
+from typing import NamedTuple
+
+from bucketlog.bucket.client import BucketClient, Denials, Missing, logger
+from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
+from bucketlog.bucket.retry import DENIALS_TO_BELIEVE, backoff_s
+from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
+from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
+from bucketlog.protocol import names
+from bucketlog.protocol.frames import Decision, Frame
+from bucketlog.protocol.head import Head, HeadHeader
+from bucketlog.protocol.head_read import Finding, HeadRead, Step
+from bucketlog.protocol.position import Position
+from bucketlog.replica.catch_up import CatchUp
+from bucketlog.replica.poll_pace import GLANCE_BYTES, PollPace
+from bucketlog.replica.rounds import read_rounds
+from bucketlog.tasks import Signal, retrieve_failure, stop
+
+HEAD_TIMEOUT_S = 2.0
+_REMEMBERED_ROUNDS = 32
+
+NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
+
+
+class _Request(NamedTuple):
+    """A request for `head`, as it was sent."""
+
+    number: int
+    sent_at: float
+    sent_wall: float
+
+    def confirming(self, position: Position, etag: str, history_round: int = 0) -> Confirmation:
+        return Confirmation(position, etag, self.sent_at, self.sent_wall, history_round)
+
+
+class Replica:
+    """Sends this process's requests for `head`, one poll at a time, and applies what they bring to the local copy."""
+
+    def __init__(self, client: BucketClient, local: LocalCopy, store_id: bytes) -> None:
+        self._client = client
+        self._env = client.env
+        self._local = local
+        self.store_id = store_id
+        self.catch_up = CatchUp(client, local)
+        self.changed = Signal()  # a poll or a swap of this process was applied
+
+        # The newest head that this process has seen, which the local copy has reached unless a write to it failed.
+        self.header: HeadHeader | None = None
+        self.head: Head | None = None  # if all of it was read
+        self.etag = ""
+        self.confirmed_at = -math.inf  # when the last request that confirmed it was sent
+        self.heard_at = -math.inf  # and answered
+        self.advanced_at = -math.inf  # when it was first seen
+
+        self.swapped_round = 0  # the last that this process made
+
+        self.is_joining = False
+        self.is_damaged = False
+        self._pace = PollPace()
+        self.slowdown = self._pace.slowdown
+
+        # Requests for head are numbered as they are sent, so that "current" depends on no clock.
+        self.last_sent = 0
+        self.last_confirmed = 0
+        self._polling: asyncio.Task[bool] | None = None
+        self._is_whole_wanted = False
+        self._latest: list[Frame] = []
+
+    async def sync(self, *, whole: bool = False) -> None:
+        """Reach a head that was current after this call began. The caller sets the time limit."""
+        sent_before, failures, denials = self.last_sent, 0, Denials(self._client)
+        while self.last_confirmed <= sent_before or self.is_damaged or (whole and self.head is None):
+            if not await self.poll(whole=whole):
+                failures += 1
+                if not self.last_confirmed and failures >= DENIALS_TO_BELIEVE and denials.are_lasting:
+                    raise self._client.unavailable(f"read {self._client.bucket.url}")
+                await asyncio.sleep(backoff_s(self._env, failures, first_s=0.1))
+
+    async def whole_head(self) -> Head:
+        await self.sync(whole=True)
+        if self.head is None:
+            raise RuntimeError("a whole sync left no head")
+        return self.head
+
+    async def poll(self, *, whole: bool = False, can_wait: bool = False) -> bool:
+        """Try once, sharing any poll that is under way. A restore goes on if the caller stops waiting.
+
+        With `can_wait` it reads little, and if it finds a burst under way it leaves the copy as it is.
+        """
+        # On a slow link the follower's ranged polls come back to back, so whoever starts the next must honour this.
+        self._is_whole_wanted |= whole
+        if self._polling is None or self._polling.done():
+            self._polling = asyncio.create_task(self._poll(self._is_whole_wanted, can_wait))
+            self._is_whole_wanted = False
+            self._polling.add_done_callback(retrieve_failure)
+        return await asyncio.shield(self._polling)
+
+    async def swap(self, head: Head, replaces: str, attachments: Mapping[str, bytes]) -> Stored | Unknown:
+        """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
+        request = self._next_request()
+        reply = await self._client.with_short_timeout(
+            HEAD_TIMEOUT_S, lambda s: self._client.bucket.put(names.HEAD, head.encode(), replaces=replaces, timeout_s=s)
+        )
+        if isinstance(reply, Unknown):
+            if reply.hint is not Hint.RACED:
+                self._client.note_failure("replace head", reply)
+            return reply
+        frame, self.swapped_round = head.frames[-1], head.position.round
+        self._see(head.header(), head, reply.etag, [frame])
+        if not frame.is_reset and not self.is_damaged:
+            try:
+                confirmation = request.confirming(head.position, reply.etag, head.index.history_round)
+                self._local.append([frame], attachments, confirmation)
+                self._confirm(request)
+                return reply
+            except (Corrupt, DiskError, Diverged) as error:
+                logger.warning("a saved round could not be applied here: %s", error)
+        self._local.unapplied.add(frame.round)
+        return reply
+
+    async def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
+        """Batches of the rounds in (after, through], which must have been seen; from the bucket if not held."""
+        failures = 0
+        while after < through:
+            held = self._held_rounds(after)
+            if held := [frame for frame in held if frame.round <= through]:
+                after = held[-1].round
+                yield held
+                continue
+            try:
+                async with aclosing(read_rounds(self._client, await self.whole_head(), after, through)) as batches:
+                    async for frames in batches:
+                        after = frames[-1].round
+                        yield frames
+                return
+            except Missing:
+                failures += 1
+                await asyncio.sleep(backoff_s(self._env, failures))
+
+    async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
+        async with aclosing(self.rounds(after, through)) as batches:
+            async for frames in batches:
+                for frame in frames:
+                    if decision := frame.decision_on(id):
+                        return decision
+        return None
+
+    async def close(self) -> None:
+        await stop(self._polling)
+
+    def _held_rounds(self, after: int) -> list[Frame]:
+        if self._latest and self._latest[0].round <= after + 1 <= self._latest[-1].round:
+            return self._latest[after + 1 - self._latest[0].round :]
+        try:
+            return self._local.frames_after(after) or []
+        except Corrupt:
+            self.is_damaged = True
+            return []
+
+    async def _poll(self, whole: bool, can_wait: bool) -> bool:
+        try:
+            succeeded = await self._read_head(whole, can_wait)
+        except Unavailable:
+            succeeded = False
+        except Diverged:
+            self.confirmed_at = self.heard_at = -math.inf
+            with suppress(Corrupt):
+                self._local.distrust()
+            raise
+        self._pace.note_poll(succeeded, self._env.now())
+        return succeeded
+
+    async def _read_head(self, whole: bool, can_wait: bool = False) -> bool:
+        held, seen = self._status(), self.header
+        positions = held.position if held else None, seen.position if seen else None
+        read = HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, wants_index=whole)
+        etag = read.condition(held.etag if held else "", self.etag if self.head or not read.is_whole else "")
+        length = GLANCE_BYTES if can_wait else self._pace.bytes_to_ask(seen, self._env.now() - self.confirmed_at)
+        request = self._next_request()
+        get = partial(self._client.bucket.get, names.HEAD, unless_etag=etag, length=None if read.is_whole else length)
+        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+        if isinstance(reply, NotModified) and held and etag:
+            self._local.confirm(request.confirming(held.position, etag))
+            self._confirm(request)
+            return True
+        if not isinstance(reply, Fetched):
+            failure = reply if isinstance(reply, Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
+            self._client.note_failure("read head", failure)
+            return False
+        try:
+            found = read.classify(reply.body, reply.object_size)
+        except Corrupt as error:
+            self._client.note_failure("read head", Unknown(Hint.FAILED, f"head: {error}"))
+            return False
+        if found.step is Step.REREAD:
+            is_crowded = found.header.is_crowded(self._client.time(), self._env.tuning)
+            return (can_wait and is_crowded) or await self._read_head(whole=True)
+        await self._take(found, held, request.confirming(found.header.position, reply.etag, found.header.history_round))
+        self._see(found.header, found.head, reply.etag, found.frames)
+        self._confirm(request)
+        return True
+
+    async def _take(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
+        match found.step, found.head:
+            case Step.CONFIRM, _:
+                self._local.confirm(confirmation)
+            case Step.APPLY, _:
+                await self.catch_up.apply(found.frames, self.store_id, confirmation)
+            case Step.CATCH_UP, Head() as head if held:
+                await self.catch_up.reach(held.position, head, confirmation)
+            case Step.RESTORE, Head() as head:
+                if held:
+                    await self.catch_up.require_prefix(held.position, head, is_damaged=True)
+                await self.catch_up.restore(head, confirmation, repair=self.is_damaged)
+                self.is_damaged = False
+            case _:
+                raise RuntimeError(f"a read of head cannot take the step {found.step}")
+
+    def _status(self) -> CopyStatus | None:
+        try:
+            status = self._local.status()
+        except Corrupt:
+            self.is_damaged = True
+            return None
+        if status is None and not (self.is_joining or self.is_damaged):
+            raise NotRestored(NOT_RESTORED)
+        return status
+
+    def _next_request(self) -> _Request:
+        self.last_sent += 1
+        return _Request(self.last_sent, self._env.now(), self._env.wall_time())
+
+    def _see(self, header: HeadHeader, head: Head | None, etag: str, frames: list[Frame]) -> None:
+        old, new = self.header.position if self.header else None, header.position
+        if old and new.round <= old.round:
+            if new == old and head:
+                self.head, self.etag = head, etag
+            return
+        if old:
+            self._pace.note_growth(new.log_bytes - old.log_bytes, self._env.now() - self.advanced_at)
+        self.header, self.head, self.etag, self.advanced_at = header, head, etag, self._env.now()
+        continues = self._latest and frames and frames[0].follows(self._latest[-1])
+        self._latest = (self._latest + frames if continues else frames)[-_REMEMBERED_ROUNDS:]
+
+    def _confirm(self, request: _Request) -> None:
+        self.last_confirmed = max(self.last_confirmed, request.number)
+        self.confirmed_at = max(self.confirmed_at, request.sent_at)
+        self.heard_at = self._env.now()
+        self.changed.notify()

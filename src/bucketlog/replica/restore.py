@@ -1,0 +1,198 @@
+"""Builds a copy of the records from a snapshot and the rounds after it."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import aclosing, asynccontextmanager, closing
+from functools import partial
+from typing import Final
+
+from xxhash import xxh3_128_digest
+
+from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.errors import Corrupt
+from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
+from bucketlog.local.machine_cache import PoolClaim
+from bucketlog.local.staging import StagedCopy
+from bucketlog.progress import Progress, unreported
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
+from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.tasks import run_all, to_the_end
+
+_DOWNLOADS: Final = 12
+_DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
+_CLAIM_BEAT_S: Final = 0.5
+_CLAIM_SILENCE_S: Final = 4.0
+_CLAIM_PATIENCE_S: Final = 30.0
+_CLAIM_POLL_S: Final = 0.05
+
+
+async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
+    if not snapshot.key:
+        return Manifest(snapshot.position, [])
+    return await client.read(snapshot.key, partial(decode_manifest, snapshot.position.store_id))
+
+
+async def read_part(client: BucketClient, ref: PartRef) -> bytes:
+    def verified(data: bytes) -> bytes:
+        if xxh3_128_digest(data) != ref.checksum:  # a fifth of a millisecond: less than a trip to a thread
+            raise Corrupt("the part fails its checksum")
+        return data
+
+    return await client.read(ref.key, verified)
+
+
+async def restore(
+    client: BucketClient,
+    local: LocalCopy,
+    head: Head,
+    confirmation: Confirmation | None,
+    *,
+    repair: bool = False,
+    progress: Progress | None = None,
+    limit_bytes_per_s: float | None = None,
+) -> None:
+    """Bring the copy to `head.position` in one step, unless it has passed that meanwhile.
+
+    `repair` replaces the files even of a copy that is current, or whose state is unreadable.
+    Raises `Missing` when it should be tried again with a newer head.
+    """
+    offload = client.env.offload
+    await offload(local.files.database.create)  # from now on, files here are known to be an unfinished restore
+    stage = await _stage(client, local, head, head.index.snapshots[-1], None, progress, limit_bytes_per_s)
+    if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
+        if repair:
+            raise Missing("The local copy moved on while it was being repaired. Try again.")
+        if confirmation:
+            local.confirm(confirmation)
+    await offload(stage.release_downloads)
+    del stage  # which pins the files that it replaced
+    await offload(local.sweep)
+
+
+async def view_at(
+    client: BucketClient,
+    local: LocalCopy,
+    head: Head,
+    snapshot: SnapshotRef,
+    round: int,
+    *,
+    progress: Progress | None = None,
+    limit_bytes_per_s: float | None = None,
+) -> LocalView:
+    """The records after `round`, built beside the live copy from a snapshot with no later reset before that round.
+
+    Its files are deleted once the view is no longer referenced.
+    """
+    stage = await _stage(client, local, head, snapshot, round, progress, limit_bytes_per_s)
+    view = await client.env.offload(stage.view)
+    await client.env.offload(stage.release_downloads)
+    return view
+
+
+async def _stage(
+    client: BucketClient,
+    local: LocalCopy,
+    head: Head,
+    snapshot: SnapshotRef,
+    through: int | None,
+    progress: Progress | None,
+    limit_bytes_per_s: float | None,
+) -> StagedCopy:
+    offload = client.env.offload
+    manifest = await read_manifest(client, snapshot)
+    stage = await offload(partial(StagedCopy, local, snapshot, manifest.parts))
+    await offload(stage.require_room)
+    download = _Download(client, stage, progress, limit_bytes_per_s)
+
+    async def replay() -> None:
+        async with aclosing(read_rounds(client, head, snapshot.position.round, through)) as batches:
+            async for frames in batches:
+                attachments = await read_attachments(client, head.position.store_id, frames)
+                await offload(partial(stage.apply, frames, attachments))
+
+    if snapshot.reset_commit:  # checking a reset reads the parts
+        await run_all(download.lanes())
+        await replay()
+    else:
+        await run_all([*download.lanes(), replay()])
+    if through is None and stage.position != head.position:
+        raise Corrupt("The bucket's snapshot and rounds do not lead to its head. Run `bucketlog verify --bucket`.")
+    return stage
+
+
+class _Download:
+    def __init__(
+        self, client: BucketClient, stage: StagedCopy, progress: Progress | None, limit_bytes_per_s: float | None
+    ):
+        self._client = client
+        self._env = client.env
+        self._stage = stage
+        self._progress = progress or unreported
+        self._limit_bytes_per_s = limit_bytes_per_s
+        self._queue = iter(stage.wanted)
+        self._done_bytes, self._total_bytes = 0, sum(ref.size for ref in stage.wanted)
+        self._next_start_at = self._env.now()
+
+    def lanes(self) -> list[Awaitable[None]]:
+        self._progress(0, self._total_bytes)
+        sizes = sorted((ref.size for ref in self._stage.wanted), reverse=True)[:_DOWNLOADS]
+        while len(sizes) > 1 and sum(sizes) > _DOWNLOAD_BYTES:
+            sizes.pop()
+        return [self._lane() for _ in sizes]
+
+    async def _lane(self) -> None:
+        for ref in self._queue:
+            await self._obtain(ref)
+            self._client.progress += 1
+            self._done_bytes += ref.size
+            self._progress(self._done_bytes, self._total_bytes)
+            await self._env.offload(partial(self._stage.sync, ref))
+
+    async def _obtain(self, ref: PartRef) -> None:
+        adopt = partial(self._stage.adopt, ref)
+        if await self._env.offload(adopt):
+            return
+        await self._pace(ref.size)
+        async with self._turn(ref.checksum.hex()):
+            if not await self._env.offload(adopt):  # another process may have just fetched it
+                data = await read_part(self._client, ref)
+                # Another lane's failure cancels this one, but the next try should find the part.
+                await to_the_end(self._env.offload(partial(self._stage.save, ref, data)))
+
+    @asynccontextmanager
+    async def _turn(self, name: str) -> AsyncIterator[None]:
+        """Waits for another process that is downloading the part, unless it is stopped, failing or far too slow."""
+        claims, now = self._stage.claims, self._env.now
+        began = heard_at = now()
+        heartbeats = 0
+        while (claim := claims.claim(name)) is None:
+            if (latest := claims.heartbeats(name)) != heartbeats:
+                heartbeats, heard_at = latest, now()
+                self._client.progress += 1
+            if now() - heard_at > _CLAIM_SILENCE_S or now() - began > _CLAIM_PATIENCE_S:
+                yield
+                return
+            await asyncio.sleep(min(_CLAIM_BEAT_S, _CLAIM_POLL_S + (now() - began) / 4))
+        with closing(claim):
+            beating = asyncio.create_task(self._beat(claim))
+            try:
+                yield
+            finally:
+                beating.cancel()
+
+    async def _beat(self, claim: PoolClaim) -> None:
+        while True:
+            failures = self._client.failures
+            await asyncio.sleep(_CLAIM_BEAT_S)
+            if self._client.failures == failures:
+                claim.beat()
+
+    async def _pace(self, size: int) -> None:
+        if self._limit_bytes_per_s:
+            start_at = max(self._next_start_at, self._env.now())
+            self._next_start_at = start_at + size / self._limit_bytes_per_s
+            while (wait_s := start_at - self._env.now()) > 1e-3:
+                await asyncio.sleep(min(wait_s, 1.0))
+                self._client.progress += 1  # waiting by choice is not a stall

@@ -1,0 +1,65 @@
+"""Reads a run of rounds from the segments and frames that one version of `head` lists."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing
+from functools import partial
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.errors import HistoryGone
+from bucketlog.protocol.frames import Frame, attachment_payload
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.segments import SegmentRef, decode_segment
+
+_READ_AHEAD_BYTES = 16 << 20
+_READ_AHEAD_SEGMENTS = 16
+
+
+async def read_rounds(
+    client: BucketClient, head: Head, after: int, through: int | None = None
+) -> AsyncGenerator[list[Frame], None]:
+    """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
+
+    Raises `Missing` when a segment seems to be gone: start again from a newer head.
+    """
+    last = head.position.round if through is None else min(through, head.position.round)
+    if after >= last:
+        return
+    first_inline = head.frames[0].round if head.frames else last + 1
+    if after + 1 < min(head.index.first_round, first_inline):
+        raise HistoryGone(f"The bucket no longer keeps round {after + 1} of the log.")
+    last_sealed = min(last, first_inline - 1)
+    wanted = deque(
+        ref for ref in head.index.segments if max(ref.first_round, after + 1) <= min(ref.last_round, last_sealed)
+    )
+    reading: deque[tuple[int, asyncio.Task[list[Frame]]]] = deque()
+    try:
+        while wanted or reading:
+            while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < _READ_AHEAD_BYTES:
+                ref = wanted.popleft()
+                reading.append((ref.size, asyncio.create_task(read_segment(client, head.position.store_id, ref))))
+            frames = await reading.popleft()[1]
+            yield [frame for frame in frames if after < frame.round <= last_sealed]
+    finally:
+        for _, task in reading:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # the first failure is already on its way to the caller
+    if inline := [frame for frame in head.frames if after < frame.round <= last]:
+        yield inline
+
+
+async def list_rounds(client: BucketClient, head: Head, after: int, through: int) -> list[Frame]:
+    """Like `read_rounds`, for as many as fit in memory."""
+    async with aclosing(read_rounds(client, head, after, through)) as batches:
+        return [frame async for frames in batches for frame in frames]
+
+
+async def read_segment(client: BucketClient, store_id: bytes, ref: SegmentRef) -> list[Frame]:
+    return await client.read(ref.key, partial(decode_segment, ref, store_id))
+
+
+async def read_attachments(client: BucketClient, store_id: bytes, frames: Iterable[Frame]) -> dict[str, bytes]:
+    """The payloads that `Frame.changes` needs for these frames."""
+    decode = partial(attachment_payload, store_id)
+    return {key: await client.read(key, decode) for frame in frames for key in frame.attachment_keys()}

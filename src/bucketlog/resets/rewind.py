@@ -1,0 +1,65 @@
+"""Takes the users' records back to an earlier commit, as a new lineage. Leases and jobs are not taken back."""
+
+import threading
+from collections.abc import Sequence
+from contextlib import aclosing
+from functools import partial
+
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt
+from bucketlog.history.past import parts_at, snapshot_for
+from bucketlog.history.reading import changes_in, replanning, round_before
+from bucketlog.local.copy import LocalView
+from bucketlog.local.merge import select
+from bucketlog.local.stopping import until
+from bucketlog.local.table import Table
+from bucketlog.local.table_writer import write_parts
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.records import END, SYSTEM
+from bucketlog.replica.rounds import read_rounds
+from bucketlog.resets.reset import Dependents, Overtaken, Replacement, Reset
+from bucketlog.snapshots.folding import current, in_thread
+from bucketlog.writer.pending import Fence
+
+_TRIES = 4
+
+
+async def rewind(
+    checkout: Checkout, to: int, message: str, fences: Sequence[Fence], dependents: Dependents | None = None
+) -> Decision:
+    async def users_parts(head: Head) -> tuple[list[Table], SnapshotRef]:
+        parts = await parts_at(checkout, head, to)
+        return [part for part in parts if part.ref.first < SYSTEM], snapshot_for(head, to)
+
+    users, lender = await replanning(checkout, users_parts)
+    tries = 0
+    while True:
+        _, view = await current(checkout)
+        try:
+            system = await in_thread(checkout, partial(_system_parts, checkout, view))
+            if dependents:
+                await replanning(checkout, partial(_note_undone, checkout, dependents, to))
+            records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
+            return await Reset(checkout, message, fences, None).commit(records, [lender])
+        except (Overtaken, Corrupt) as error:
+            if isinstance(error, Corrupt):
+                checkout.note_damage(error)
+            if (tries := tries + 1) == _TRIES:
+                raise
+
+
+async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:
+    snapshot_for(head, to)  # raises if collection has since dropped some of the rounds to undo
+    async with aclosing(read_rounds(checkout.client, head, round_before(head, to + 1))) as batches:
+        async for frames in batches:
+            for frame in frames:
+                if frame.may_change_system:
+                    changes = await changes_in(checkout, frame)
+                    dependents.note(select(changes, [commit > to for commit in changes.versions]))
+
+
+def _system_parts(checkout: Checkout, view: LocalView, stop: threading.Event) -> list[Table]:
+    table_set = checkout.local.scratch()
+    return [Table(table_set, ref) for ref in write_parts(table_set, until(stop, view.stream(SYSTEM, END)))]

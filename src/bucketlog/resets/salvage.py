@@ -1,0 +1,124 @@
+"""Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
+
+from msgspec import Struct
+
+from bucketlog.bucket.client import DamagedObject, Missing
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.head import CombinerInfo, Head
+from bucketlog.protocol.index import Index, Lineage, SnapshotRef
+from bucketlog.protocol.manifest import decode_manifest, total_digest
+from bucketlog.protocol.position import Position
+from bucketlog.replica.restore import restore
+from bucketlog.resets.remains import intact_frames
+from bucketlog.tasks import in_lanes
+
+
+class _Span(Struct, frozen=True):
+    """Consecutive rounds: a sound segment, which is read again when needed, or what was found in a damaged object."""
+
+    first: int
+    last: int
+    key: str
+    frames: list[Frame]
+
+
+class Salvage:
+    """A round that is damaged or gone ends it there. An object that is listed and cannot be read makes it raise."""
+
+    def __init__(self, checkout: Checkout) -> None:
+        self._checkout = checkout
+        self._client = checkout.client
+        self._spans: list[_Span] = []
+        self.rewinds: list[Lineage] = []  # that it has passed
+        self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
+
+    async def run(self, damaged_head: bytes, *, may_skip: bool) -> None:
+        """With `may_skip`, a snapshot can bridge rounds that are gone, though nothing proves that it follows."""
+        after = self._checkout.position.round
+        named = [(names.round_of(entry.key) or 0, entry.key) for entry in await self._client.listing(names.LINEAGES)]
+        self.highest_round = max(named, default=(0, ""))[0]
+        later = [key for round, key in sorted(named) if round > after]
+        await in_lanes([key for key in later if "/segments/" in key], self._note_segment)
+        await self._note_remains(damaged_head)
+        await self._follow_spans()
+        for key in reversed(later):
+            if may_skip and "/snapshots/" in key and await self._skip_to(key):
+                await self._follow_spans()
+                break
+
+    @asynccontextmanager
+    async def _unless_lost(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except Corrupt:
+            pass
+        except Missing as missing:
+            if any(entry.key == missing.key for entry in await self._client.listing(missing.key)):
+                raise
+
+    async def _read(self, key: str) -> list[Frame]:
+        return await self._client.read(
+            key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
+        )
+
+    async def _note_segment(self, key: str) -> None:
+        async with self._unless_lost():
+            try:
+                self._note(await self._read(key), key)
+            except DamagedObject:
+                await self._note_remains(await self._client.read(key, bytes))
+
+    async def _note_remains(self, data: bytes) -> None:
+        for frame in await self._checkout.env.offload(partial(intact_frames, data)):
+            self._note([frame], "")
+
+    def _note(self, frames: list[Frame], key: str) -> None:
+        self._spans.append(_Span(frames[0].round, frames[-1].round, key, [] if key else frames))
+        self.highest_round = max(self.highest_round, frames[-1].round)
+        self.highest_commit = max(self.highest_commit, frames[-1].commit)
+
+    async def _follow_spans(self) -> None:
+        for span in sorted(self._spans, key=lambda span: (span.first, -span.last, span.key)):
+            held = self._checkout.position
+            if span.first <= held.round + 1 <= span.last:
+                async with self._unless_lost():
+                    frames = (span.frames or await self._read(span.key))[held.round + 1 - span.first :]
+                    if frames[0].follows(held):
+                        await self._apply(frames)
+
+    async def _apply(self, frames: list[Frame]) -> None:
+        checkout, start = self._checkout, 0
+        for end, frame in enumerate(frames):
+            if frame.is_reset:
+                await checkout.replica.catch_up.apply(frames[start:end], checkout.store_id, None)
+                before, manifest_key = checkout.position, (frame.notes()[0].key or b"").decode()
+                await self._restore(SnapshotRef(manifest_key, before, 0, frame.commit), [frame])
+                if frame.lineage != before.lineage:
+                    self.rewinds.append(Lineage(frame.lineage, before, "rewind", frame.commit))
+                start = end + 1
+        await checkout.replica.catch_up.apply(frames[start:], checkout.store_id, None)
+
+    async def _skip_to(self, key: str) -> bool:
+        held = self._checkout.position
+        async with self._unless_lost():
+            manifest = await self._client.read(key, partial(decode_manifest, held.store_id))
+            at = manifest.position
+            if at.lineage == held.lineage and at.round > held.round and total_digest(manifest.parts) == at.digest:
+                if held.commit:
+                    await self._checkout.replica.catch_up.keep_copy()
+                await self._restore(SnapshotRef(key, at, manifest.size), [])
+                return True
+        return False
+
+    async def _restore(self, snapshot: SnapshotRef, frames: list[Frame]) -> None:
+        end: Position = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
+        head = Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
+        await restore(self._client, self._checkout.local, head, None)

@@ -1,0 +1,1 @@
+"""Every record at one round: building it, uploading it and verifying it."""

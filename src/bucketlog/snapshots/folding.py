@@ -1,0 +1,42 @@
+"""Turns a view into parts, off the event loop."""
+
+import threading
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Corrupt
+from bucketlog.local.copy import LocalView
+from bucketlog.local.table import Table
+from bucketlog.protocol.head import Head
+
+T = TypeVar("T")
+
+
+async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T]) -> T:
+    """A thread cannot be cancelled, so it is told to stop when its caller is."""
+    stop = threading.Event()
+    try:
+        return await checkout.env.offload(partial(work, stop))
+    finally:
+        stop.set()
+
+
+async def parts_of(checkout: Checkout, view: LocalView, imported: Sequence[Table] = ()) -> list[Table]:
+    """Raises `Corrupt` unless the view's records add up to its position's digest."""
+    return await in_thread(checkout, partial(checkout.local.folded_parts, view, imported))
+
+
+async def current(checkout: Checkout) -> tuple[Head, LocalView]:
+    """A current head, and a checked view at or just after it."""
+    for is_retry in False, True:
+        head = await checkout.head()
+        try:
+            await checkout.env.offload(partial(checkout.local.check, thorough=False))
+            return head, checkout.local.view()
+        except Corrupt as error:
+            if is_retry:
+                raise
+            checkout.note_damage(error)
+    raise RuntimeError("unreachable")

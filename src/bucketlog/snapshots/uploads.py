@@ -1,0 +1,90 @@
+"""Puts a whole set of parts, and the manifest that lists them, in the bucket."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.errors import Corrupt
+from bucketlog.local.table import Table
+from bucketlog.progress import Progress, unreported
+from bucketlog.protocol import names
+from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
+from bucketlog.protocol.manifest import Manifest, PartRef
+from bucketlog.protocol.position import Position
+from bucketlog.replica.restore import read_manifest
+from bucketlog.tasks import in_lanes
+
+
+class Uploaded(Struct, frozen=True):
+    manifest: Manifest
+    key: str
+    oldest_upload: int
+    borrows_from: list[str]
+
+    def edit(self, position: Position, index: Index, time: float, reset_commit: int = 0) -> AddSnapshot:
+        snapshot = SnapshotRef(self.key, position, self.manifest.size, reset_commit, index.attached_bytes, time)
+        return AddSnapshot(snapshot, self.oldest_upload, self.borrows_from)
+
+    def is_safe_from_collection(self, index: Index) -> bool:
+        return self.edit(self.manifest.position, index, 0).is_safe_from_collection(index)
+
+
+class Uploader:
+    """Remembers what it has uploaded, so that a second try sends only what is new or may have been collected."""
+
+    def __init__(
+        self, client: BucketClient, progress: Progress | None = None, keys: dict[bytes, str] | None = None
+    ) -> None:
+        """`keys` are the parts that are known to be in the bucket, by checksum. It is kept up to date in place."""
+        self._client = client
+        self._progress = progress or unreported
+        self._keys = {} if keys is None else keys
+        self.parts = self.bytes = 0
+
+    async def upload(
+        self, parts: Sequence[Table], built_at: Position, at: Position, floor: int, lenders: Sequence[SnapshotRef]
+    ) -> Uploaded:
+        """`at` is a recent position, which names the new objects. Parts that a lender has are only listed."""
+        for checksum in [checksum for checksum, key in self._keys.items() if not names.named_from(key, floor)]:
+            del self._keys[checksum]
+        on_offer = await self._offers(lenders)
+        loans = [None if _is_unnumbered(part.ref) else on_offer.get(part.ref.content) for part in parts]
+        own = [part for part, loan in zip(parts, loans, strict=True) if loan is None]
+        await self._send([part for part in own if part.ref.checksum not in self._keys], at)
+        refs = [
+            loan[1] if loan else replace(part.ref, key=self._keys[part.ref.checksum])
+            for part, loan in zip(parts, loans, strict=True)
+        ]
+        manifest, key = Manifest(built_at, refs), names.new_object("snapshots", at, self._client.env.random)
+        await self._client.create(key, manifest.encode())
+        oldest = min((names.round_of(self._keys[part.ref.checksum]) or 0 for part in own), default=at.round)
+        return Uploaded(manifest, key, min(oldest, at.round), sorted({loan[0] for loan in loans if loan}))
+
+    async def _offers(self, lenders: Sequence[SnapshotRef]) -> dict[tuple[bytes, int], tuple[str, PartRef]]:
+        offers = {}
+        for lender in lenders:
+            with suppress(Missing, Corrupt):  # then its parts are uploaded again, which also mends the store
+                for ref in (await read_manifest(self._client, lender)).parts:
+                    numbered = ref.at_version(lender.reset_commit)
+                    offers[numbered.content] = lender.key, numbered
+        return offers
+
+    async def _send(self, parts: Sequence[Table], at: Position) -> None:
+        env, total = self._client.env, self.bytes + sum(part.ref.size for part in parts)
+
+        async def send(part: Table) -> None:
+            key = names.new_object("parts", at, env.random)
+            await self._client.create(key, await env.offload(part.read))
+            self._keys[part.ref.checksum] = key
+            self.parts, self.bytes = self.parts + 1, self.bytes + part.ref.size
+            self._progress(self.bytes, total)
+
+        self._progress(self.bytes, total)
+        await in_lanes(parts, send)
+
+
+def _is_unnumbered(ref: PartRef) -> bool:
+    return bool(ref.imported) and not ref.version

@@ -1,0 +1,210 @@
+"""The holder's side of a command, which a keeper starts and watches."""
+
+import asyncio
+import errno
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import IO, Any
+from weakref import WeakSet
+
+from bucketlog import host
+from bucketlog.errors import CannotStart, InvalidInput
+from bucketlog.supervisor.watchdog.messages import Launch, Order, Report, encode, take_messages
+
+Stream = int | IO[Any] | None
+
+_SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.server import serve; serve(int(sys.argv[2]))"
+
+# A keeper learns of its holder's death from its socket, so no fork of the holder may keep one open.
+_sockets: WeakSet[socket.socket] = WeakSet()
+
+
+class CannotExecute(CannotStart):
+    """The system refused the program. `status` is what a shell would give."""
+
+    def __init__(self, program: str, number: int, file: str) -> None:
+        about = f"{file!r}: " if file and file != program else ""
+        super().__init__(f"Could not start {program!r}: {about}{os.strerror(number)}.")
+        self.status = 127 if number == errno.ENOENT else 126
+
+
+class _Watchdog:
+    """One serves all of a process's commands. It is started for the first, and again if it dies."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._identity: object = None
+
+    def start(self) -> socket.socket:
+        with self._lock:
+            identity = os.geteuid(), os.getegid(), os.getgroups()  # commands inherit these from the watchdog
+            if self._running and (identity != self._identity or self._running[0].poll() is not None):
+                self.dismiss()
+            if not self._running:
+                ours, theirs = _socket_pair()
+                argv = [sys.executable, "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(host.UPTIME_CLOCK)]
+                with theirs:
+                    null = subprocess.DEVNULL
+                    process = subprocess.Popen(argv, stdin=theirs.fileno(), stdout=null, stderr=null, process_group=0)
+                self._running, self._identity = (process, ours), identity
+            self._running[0].send_signal(signal.SIGCONT)
+            return self._running[1]
+
+    def fork_keeper(self, descriptors: list[int]) -> None:
+        with self._lock:
+            socket.send_fds(requests := self.start(), [b"\n"], descriptors)
+            requests.recv(1)  # macOS can destroy a socket that its sender closes before it has been received
+
+    def dismiss(self) -> None:
+        """Its keepers carry on."""
+        with self._lock:
+            if self._running:
+                (process, requests), self._running = self._running, None
+                requests.close()
+                process.kill()
+                process.wait()
+
+    def disown(self) -> None:
+        """In a forked child."""
+        self._lock, self._running = threading.RLock(), None
+        for each in list(_sockets):
+            each.close()
+
+
+watchdog = _Watchdog()
+os.register_at_fork(after_in_child=watchdog.disown)
+
+
+class SupervisedCommand:
+    """It does not start before its keeper has `Times`, so no pause of ours can leave it unwatched."""
+
+    def __init__(self, argv: Sequence[str], on_report: Callable[[], None]) -> None:
+        if isinstance(argv, str) or not argv:
+            raise InvalidInput("A command is a list of words, the first of which names the program.")
+        self._argv = argv
+        self._on_report = on_report
+        self._socket: socket.socket | None = None
+        self._listening: asyncio.Task[None] | None = None
+        self._keeper: int | None = None
+        self._status: int | None = None
+        self._failure: CannotStart | None = None
+        self.on_pause: Callable[[int], None] = lambda _: None
+        self.group: int | None = None
+        self.has_expired = False
+        self.is_over = False
+
+    async def launch(
+        self,
+        environ: Mapping[str, str],
+        cwd: str | os.PathLike[str] | None,
+        streams: Sequence[Stream],
+        marker: int,
+        notes: Sequence[Path],
+        is_foreground: bool,
+    ) -> None:
+        try:
+            words = [os.fsencode(word) for word in self._argv]
+            variables = {os.fsencode(name): os.fsencode(value) for name, value in environ.items() if name}
+            if any(b"\0" in text for text in (*words, *variables.values())):
+                raise ValueError("a word or variable contains a null byte")
+            folder = None if cwd is None else os.fsencode(os.path.abspath(cwd))
+            if folder:
+                variables[b"PWD"] = folder
+            self._socket, theirs = _socket_pair()
+            self._socket.setblocking(False)
+            with theirs, ExitStack() as opened:
+                files = _descriptors(streams, opened)
+                files |= {number: number for number in (host.inherited_files() if is_foreground else [])}
+                watchdog.fork_keeper([theirs.fileno(), marker, *files.values()])
+            launch = Launch(words, variables, folder, list(files), is_foreground, list(map(os.fsencode, notes)))
+            await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
+        except (OSError, ValueError) as error:
+            raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error
+        self._listening = asyncio.create_task(self._listen(self._socket))
+
+    def order(self, kind: Order, *values: Any) -> None:
+        """Safe from any thread."""
+        if self._socket:
+            with suppress(OSError):  # the keeper has gone, which `_listen` reports
+                self._socket.send(encode(kind, *values))
+                if self._keeper:
+                    os.kill(self._keeper, signal.SIGCONT)  # in case someone has stopped it
+
+    @property
+    def is_accounted_for(self) -> bool:
+        """Whether the keeper has seen all of its processes end."""
+        return self._status is not None or self._failure is not None
+
+    def status(self) -> int | None:
+        """Once it is over. None if its keeper was killed. Raises `CannotStart` if none of it ran."""
+        if self.group is None:
+            raise CannotStart(f"Could not start {self._argv[0]!r}: the watchdog that ends it with its lease failed.")
+        if self._failure:
+            raise self._failure
+        return self._status
+
+    async def close(self) -> None:
+        """Kill whatever is left, and wait until it is gone."""
+        try:
+            if self._listening and not self.is_over:
+                self.order(Order.END, 0)
+                await self._listening
+        finally:
+            if self._socket:
+                self._socket.close()
+
+    async def _listen(self, keeper: socket.socket) -> None:
+        received = bytearray()
+        with suppress(OSError):
+            while data := await asyncio.get_running_loop().sock_recv(keeper, 1 << 16):
+                received += data
+                for message in take_messages(received):
+                    self._note(*message)
+                self._on_report()
+        self.is_over = True
+        self._on_report()
+
+    def _note(self, kind: int, *values: Any) -> None:
+        match kind:
+            case Report.FORKED:
+                self.group, self._keeper = values
+            case Report.PAUSED:
+                self.on_pause(values[0])
+            case Report.EXPIRED:
+                self.has_expired = True
+            case Report.NOT_STARTED:
+                self._failure = CannotExecute(self._argv[0], values[0], os.fsdecode(values[1]))
+            case Report.EXITED:
+                self._status = values[0]
+
+
+def _socket_pair() -> tuple[socket.socket, socket.socket]:
+    ours, theirs = socket.socketpair()
+    for each in ours, theirs:
+        each.setblocking(True)  # whatever `socket.setdefaulttimeout` says
+        _sockets.add(each)
+    return ours, theirs
+
+
+def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]:
+    """Ours, by the numbers that they are to have in the command."""
+    files = {}
+    for number, stream in enumerate(streams):
+        if stream is None:
+            with suppress(OSError):  # ours is closed
+                if os.get_inheritable(number):
+                    files[number] = number
+        elif stream == subprocess.DEVNULL:
+            files[number] = os.open(os.devnull, os.O_RDWR)
+            opened.callback(os.close, files[number])
+        else:
+            files[number] = stream if isinstance(stream, int) else stream.fileno()
+    return files

@@ -1,0 +1,194 @@
+"""The parent of one command. It outlasts all of the command's processes, and keeps the times that it was last given."""
+
+import os
+import select
+import signal
+import socket
+import time
+from contextlib import suppress
+from enum import Enum, auto
+from typing import Any
+
+from .family import FREEZE_SIGNAL, Family
+from .gate import Gate
+from .linux import adopt_orphans, list_processes
+from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
+
+GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
+
+_NEVER = float("inf")
+_ORPHAN_GRACE_S = 1.0
+_LONGEST_SLEEP_S = 0.25  # timers count neither suspend nor a jump of the wall clock
+_WATCHFUL_SLEEP_S = 0.05  # while they are frozen or ending
+_FIRST_LOOK_S = 0.05  # for new process groups; the pauses then grow with the command's age
+_LONGEST_LOOK_S = 1.0
+_LONGEST_DYING_S = 5.0  # a process with SIGKILL pending runs no more code, but a dead disk can keep it for ever
+
+
+class KeeperState(Enum):
+    GATED = auto()
+    RUNNING = auto()
+    FROZEN = auto()
+
+
+def keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
+    if not (message := read_message(holder.fileno())):
+        return
+    launch = Launch(*message[1:])
+    try:
+        # What stops or kills the holder's process group must spare us. Only its own session can use its terminal.
+        os.setpgid(0, 0) if launch.is_foreground else os.setsid()
+        adopt_orphans()
+        report = _Keeper(holder, launch, descriptors, clock).run()
+    finally:
+        for note in launch.notes:
+            with suppress(OSError):
+                os.unlink(note)
+    holder.sendall(report)
+
+
+class _Keeper:
+    def __init__(self, holder: socket.socket, launch: Launch, descriptors: list[int], clock: int) -> None:
+        self._holder: socket.socket | None = holder
+        self._received = bytearray()
+        self._clock = clock
+        self._state = KeeperState.GATED
+        self._times = Times(-_NEVER, _NEVER, _NEVER, _NEVER)
+        self._has_expired = False
+        self._was_signalled = False
+        self._is_ending = False
+        self._end_at = _NEVER
+        self._status: int | None = None
+        self._has_children = True
+        self._wakeups, waking = os.pipe()
+        os.set_blocking(waking, False)
+        signal.set_wakeup_fd(waking, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.signal(FREEZE_SIGNAL, self._freeze_until_told)
+        strangers = list_processes()
+        self._gate = Gate(launch, descriptors)
+        self._family = Family(self._gate.pid, strangers)
+        self._started_at = self._now()
+        self._look_at = self._started_at + _FIRST_LOOK_S
+
+    def run(self) -> bytes:
+        """The last report."""
+        try:
+            self._report(Report.FORKED, self._gate.pid, os.getpid())
+            while self._step():
+                pass
+        finally:
+            self._kill()
+        failure = self._gate.failure()
+        return encode(Report.NOT_STARTED, *failure) if failure else encode(Report.EXITED, self._status)
+
+    def _step(self) -> bool:
+        """False when it is time to kill whatever is left."""
+        uptime, wall = self._now(), time.time()
+        # Orders are read after the clocks, so an extension that was sent in time always counts.
+        while self._holder and select.select([self._holder], [], [], 0)[0]:
+            self._read(self._holder)
+        times = self._times
+        now = max(uptime, wall - times.booted_at)
+        if now >= times.freeze_at and self._state is not KeeperState.GATED:
+            self._state = KeeperState.FROZEN
+            self._family.freeze()
+        if now >= times.warn_at and not self._has_expired:
+            self._has_expired = True
+            self._report(Report.EXPIRED)
+            self._end(GRACE_S if now < times.kill_at else 0)
+        self._reap()
+        if now >= times.kill_at or uptime >= self._end_at or (self._status is not None and not self._is_lingering()):
+            return False
+        if now < times.freeze_at and self._state is not KeeperState.RUNNING:
+            self._gate.open() if self._state is KeeperState.GATED else self._family.thaw()
+            self._state = KeeperState.RUNNING
+        if uptime >= self._look_at and self._state is not KeeperState.GATED:
+            self._family.lay_tripwires()
+            self._look_at = uptime + min(_LONGEST_LOOK_S, _FIRST_LOOK_S + (uptime - self._started_at) / 4)
+        is_watchful = self._state is KeeperState.FROZEN or self._status is not None
+        waits = [at - now for at in (times.freeze_at, times.warn_at, times.kill_at)]
+        waits += [self._end_at - uptime, self._look_at - uptime, _WATCHFUL_SLEEP_S if is_watchful else _LONGEST_SLEEP_S]
+        self._sleep(min(wait for wait in waits if wait > 0) - (self._now() - uptime), self._holder)
+        return True
+
+    def _freeze_until_told(self, *_: object) -> None:
+        self._times = self._times._replace(freeze_at=-_NEVER)
+
+    def _is_lingering(self) -> bool:
+        """A shell dies of a signal at once, but what it started has a grace to clean up."""
+        if not self._was_signalled or self._state is not KeeperState.RUNNING:
+            return False
+        self._end_at = min(self._end_at, self._now() + GRACE_S)
+        return self._has_children or self._family.has_others()
+
+    def _read(self, holder: socket.socket) -> None:
+        data = b""
+        with suppress(ConnectionError):
+            data = holder.recv(1 << 16)
+        self._received += data
+        for kind, *values in take_messages(self._received):
+            if kind == Order.TIMES and not self._has_expired:
+                self._times = Times(*values)
+            elif kind == Order.SIGNAL:
+                self._pass_on(values[0])
+            elif kind == Order.END:
+                self._end(values[0])
+        if not data:
+            self._holder = None
+            self._end(_ORPHAN_GRACE_S)
+
+    def _end(self, grace_s: float) -> None:
+        """Only a running command has a grace: a frozen one is never woken to be told."""
+        grace_s = grace_s if self._state is KeeperState.RUNNING else 0
+        if grace_s and not self._is_ending:
+            self._pass_on(signal.SIGTERM)
+        self._is_ending = True
+        self._end_at = min(self._end_at, self._now() + grace_s if grace_s else -_NEVER)
+
+    def _pass_on(self, number: int) -> None:
+        self._was_signalled = True
+        self._family.send(number)
+        if self._state is KeeperState.RUNNING:
+            self._family.send(signal.SIGCONT)
+
+    def _reap(self) -> None:
+        try:
+            while (event := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
+                pid, status = event
+                if os.WIFCONTINUED(status):
+                    if self._state is KeeperState.FROZEN:
+                        self._family.freeze()
+                elif os.WIFSTOPPED(status):
+                    if pid == self._gate.pid and self._state is KeeperState.RUNNING:
+                        self._report(Report.PAUSED, os.WSTOPSIG(status))
+                else:
+                    self._family.note_reaped()
+                    if pid == self._gate.pid and self._status is None:
+                        code = os.waitstatus_to_exitcode(status)
+                        self._status = code if code >= 0 else 128 - code
+        except ChildProcessError:
+            self._has_children = False
+
+    def _kill(self) -> None:
+        give_up_at, idle_rounds = self._now() + _LONGEST_DYING_S, 0
+        while self._has_children or self._family.has_others():
+            # One look can miss a process whose parent died during it. What several cannot kill is another user's.
+            idle_rounds = 0 if self._family.kill() else idle_rounds + 1
+            if self._status is not None and (idle_rounds > 2 or self._now() >= give_up_at):
+                return
+            self._sleep(0.01 if self._now() < give_up_at else _LONGEST_SLEEP_S, None)
+            self._reap()
+
+    def _sleep(self, seconds: float, holder: socket.socket | None) -> None:
+        sources = [self._wakeups, holder.fileno()] if holder else [self._wakeups]
+        if self._wakeups in select.select(sources, [], [], max(0, seconds))[0]:
+            os.read(self._wakeups, 1 << 16)
+
+    def _report(self, kind: Report, *values: Any) -> None:
+        if self._holder:
+            with suppress(OSError):  # a stopped holder must not hold us up
+                self._holder.send(encode(kind, *values), socket.MSG_DONTWAIT)
+
+    def _now(self) -> float:
+        return time.clock_gettime(self._clock)

@@ -1,0 +1,114 @@
+"""Commits a large import's runs as a new snapshot, using the parts and uploads that an interrupted try has left."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Final
+
+from msgspec import Struct
+
+from bucketlog.checkout.checkout import Checkout
+from bucketlog.errors import Conflict, Corrupt, DiskError
+from bucketlog.local.copy import LocalView
+from bucketlog.local.table import Table
+from bucketlog.progress import Progress, unreported
+from bucketlog.protocol import names
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.position import Position
+from bucketlog.resets.reset import Overtaken, Replacement, Reset
+from bucketlog.snapshots.folding import current, parts_of
+from bucketlog.transfer.workspace import Workspace, name_of
+from bucketlog.writer.pending import Fence
+
+_BUILDS: Final = 4
+_NOTE_EVERY_S: Final = 1.0
+_UPLOADS: Final = name_of(b"uploads")
+
+
+class _Built(Struct):
+    parts: list[PartRef]
+    at: Position
+
+
+class _Uploads(Struct):
+    keys: dict[bytes, str]  # by checksum
+
+
+class Landing:
+    def __init__(
+        self, checkout: Checkout, workspace: Workspace, runs: Sequence[Table], progress: Progress | None = None
+    ) -> None:
+        """The last run wins. Their records have version 0, which becomes the commit's."""
+        self._checkout = checkout
+        self._env = checkout.env
+        self._workspace = workspace
+        self._runs = runs
+        self._name = name_of(b"".join(run.ref.checksum for run in runs))
+        self._progress = progress or unreported
+        self._uploads = _Uploads({})
+        self._noted_at = self._env.now()
+
+    async def commit(self, message: str = "", fences: Sequence[Fence] = ()) -> Decision:
+        checkout, builds = self._checkout, 0
+        lineage = (await checkout.sync()).lineage
+        await self._recall_uploads(lineage)
+        while True:
+            _, view = await current(checkout)
+            if view.position.lineage != lineage:
+                raise Conflict("The store was rewound or recovered, so nothing was imported. Run the import again.")
+            try:
+                records = None if builds else await self._env.offload(partial(self._recall_parts, view.position))
+                builds += 1
+                records = records or await self._build(view)
+                return await Reset(checkout, message, fences, self._note_progress, self._uploads.keys).commit(records)
+            except Corrupt as error:
+                checkout.note_damage(error)
+                if builds > 1:
+                    raise
+            except Overtaken:
+                if builds == _BUILDS:
+                    raise
+            finally:
+                self._note_uploads()
+
+    async def _build(self, view: LocalView) -> Replacement:
+        parts = await parts_of(self._checkout, view, self._runs)
+        await self._env.offload(partial(self._keep, parts, view.position))
+        return Replacement(parts, view.position)
+
+    def _keep(self, parts: list[Table], at: Position) -> None:
+        if older := self._workspace.recall(self._name, _Built):
+            runs = {run.ref.checksum for run in self._runs}
+            self._workspace.drop(ref for ref in older.parts if ref.checksum not in runs)
+        self._workspace.table_set.take(parts)
+        self._workspace.remember(self._name, _Built([part.ref for part in parts], at))
+
+    def _recall_parts(self, now: Position) -> Replacement | None:
+        """The reset carries what others have written since, so they serve while that is little."""
+        built = self._workspace.recall(self._name, _Built)
+        if built is None or built.at.lineage != now.lineage:
+            return None
+        is_recent = 0 <= now.log_bytes - built.at.log_bytes <= self._env.tuning.carried_bytes
+        if not (is_recent and self._workspace.holds(built.parts)):
+            return None
+        # On a shelf of the checkout's, where its restore after the commit will find them.
+        parts = self._checkout.local.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
+        return Replacement(parts, built.at)
+
+    async def _recall_uploads(self, lineage: bytes) -> None:
+        """Only those that the bucket still lists: it may have been put back from a backup."""
+        if (earlier := self._workspace.recall(_UPLOADS, _Uploads)) and earlier.keys:
+            listed = await self._checkout.client.listing(f"{names.LINEAGES}{lineage.hex()}/parts/")
+            present = {entry.key for entry in listed}
+            self._uploads.keys |= {checksum: key for checksum, key in earlier.keys.items() if key in present}
+
+    def _note_progress(self, done: int, total: int) -> None:
+        if self._env.now() - self._noted_at >= _NOTE_EVERY_S:
+            self._note_uploads()
+        self._progress(done, total)
+
+    def _note_uploads(self) -> None:
+        self._noted_at = self._env.now()
+        with suppress(DiskError):  # it is only a saving, and the commit may be made already
+            self._workspace.remember(_UPLOADS, self._uploads)

@@ -1,0 +1,1 @@
+"""The write side: takes commits to the log."""

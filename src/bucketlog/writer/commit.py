@@ -1,0 +1,243 @@
+"""One write from start to finish: it ends saved, refused or unknown."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient, Denials
+from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.records import Writes, show_key
+from bucketlog.protocol.write_state import Stage, WriteState
+from bucketlog.replica.replica import Replica
+from bucketlog.tasks import retrieve_failure, stop
+from bucketlog.writer.doubts import Doubts, as_errand, naming_writes
+from bucketlog.writer.pending import Fence, Write
+from bucketlog.writer.writer import Writer
+
+CLOSED = "This database is closed. Open it again."
+
+_LONGEST_WITHDRAWAL_S = 3.0
+_DENIAL_CHECK_S = 0.7
+
+
+class Committer:
+    """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
+
+    def __init__(self, client: BucketClient, replica: Replica, writer: Writer, doubts: Doubts) -> None:
+        self._client = client
+        self._env = client.env
+        self._replica = replica
+        self._writer = writer
+        self._doubts = doubts
+        self._settling: dict[bytes, asyncio.Task[None]] = {}
+        self._has_written = False
+        self.is_closed = False
+
+    async def commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+        """The decision if the request was accepted; otherwise it raises.
+
+        Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
+        """
+        while True:
+            generations = [fence.generation for fence in fences]
+            try:
+                return await self._commit(request, fences, timeout_s)
+            except (LeaseLost, Unavailable, OutcomeUnknown) as error:
+                if not any([await fence.goes_on_after(old) for fence, old in zip(fences, generations, strict=True)]):
+                    raise
+                if isinstance(error, OutcomeUnknown):
+                    try:
+                        decision = await self.outcome(bytes.fromhex(error.id), timeout_s)
+                    except HistoryGone:
+                        raise error from None
+                    if decision and decision.verdict <= Verdict.EDITED:
+                        return decision
+
+    async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
+        """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
+
+        `OutcomeUnknown` means that it may be asked again, and `HistoryGone` that the log can no longer tell.
+        """
+        window = window_of(id)
+        try:
+            async with asyncio.timeout(timeout_s):
+                head = await self._replica.whole_head()
+                if (at := head.position).round < window.start - 1 or not window:
+                    raise InvalidInput(f"No write to this store has had the id {id.hex()}. Check the id and the store.")
+                decision = await self._find_decision(id, head)
+        except TimeoutError:
+            raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
+        except Unavailable as error:
+            raise OutcomeUnknown(f"The outcome is not known yet. {error}", id.hex()) from error
+        except HistoryGone as error:
+            raise HistoryGone(
+                f"The bucket no longer keeps the part of the log that would show whether {id.hex()} was saved, so "
+                "asking again will not help. Look at the records that it would have written."
+            ) from error
+        if decision is None and at.round < window[-1]:
+            write = Write(None, [], self._replica.last_sent)
+            write.id, write.seen = id, at
+            write.note_sent(window[-1])
+            write.withdraw(_NeverDecided())
+            with as_errand(), suppress(_NeverDecided):
+                decision = await self._decide(write, timeout_s)
+        self._doubts.remove(id)
+        return decision
+
+    async def settle_doubts(self, timeout_s: float) -> None:
+        """Make sure that no write which was abandoned before now can land after the caller's next."""
+        if not (ids := self._doubts.ids()):
+            return
+        try:
+            async with asyncio.timeout(timeout_s):
+                while ids:
+                    with suppress(OutcomeUnknown):
+                        await asyncio.gather(*(asyncio.shield(self._settle(id)) for id in ids))
+                        return
+                    await asyncio.sleep(_DENIAL_CHECK_S)
+                    ids = [id for id in self._doubts.ids() if id in ids]
+        except TimeoutError:
+            raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
+
+    @contextmanager
+    def tracking(self, write: WriteState) -> Iterator[None]:
+        """However the block ends, a write that may still land is remembered, and an interruption names it."""
+        with naming_writes(write):
+            try:
+                yield
+            finally:
+                is_interrupted = write.may_land
+                write.give_up(Error("The write was interrupted."))
+                if write.stage is Stage.UNKNOWN:
+                    self._doubts.add(write.id)
+                if is_interrupted and not self.is_closed:
+                    self._settle(write.id)
+
+    async def close(self) -> None:
+        self.is_closed = True
+        await self._writer.close()
+        await stop(*self._settling.values())
+
+    def _settle(self, id: bytes) -> asyncio.Task[None]:
+        async def settle() -> None:
+            # Once its window has passed it cannot land, and what became of it is only its caller's concern.
+            if self._replica.header is None or self._replica.header.position.round < window_of(id).stop - 1:
+                with suppress(HistoryGone, InvalidInput):
+                    await self.outcome(id, self._client.patience_s)
+            self._doubts.remove(id)
+
+        if id not in self._settling:
+            task = self._settling[id] = asyncio.create_task(settle())
+            task.add_done_callback(retrieve_failure)
+            task.add_done_callback(lambda _: self._settling.pop(id))
+        return self._settling[id]
+
+    async def _find_decision(self, id: bytes, head: Head) -> Decision | None:
+        window = window_of(id)
+        after, through = window.start - 1, min(head.position.round, window[-1])
+        forks = (lineage.fork for lineage in head.index.lineages if lineage.cause == "recover")
+        if any(fork and fork.round <= after < fork.round + RECOVERY_GAP for fork in forks):
+            return None  # the recovery kept nothing past its fork
+        return await self._replica.find_decision(id, after, through)
+
+    async def _commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+        for fence in fences:
+            fence.check()
+        began_at = self._env.now()
+        await self.settle_doubts(timeout_s)
+        timeout_s = max(timeout_s / 2, timeout_s - (self._env.now() - began_at))
+        if fences:
+            request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
+        if request.writes.size() < self._env.tuning.attachment_bytes:
+            decision = await self._decide(write := Write(request, fences, self._replica.last_sent), timeout_s)
+            if decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed:  # the reset may have come first
+                decision = await self._decide(Write(request, fences, self._replica.last_sent), timeout_s)
+        else:
+            decision = await self._decide_large(request, fences, timeout_s)
+        if decision.verdict > Verdict.EDITED:
+            raise _refusal(decision)
+        return decision
+
+    async def _decide_large(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+        own_payloads = self._writer.builder.attachments.own
+        while True:
+            try:
+                async with asyncio.timeout(timeout_s):
+                    at = (await self._replica.whole_head()).position
+            except (TimeoutError, Unavailable):
+                raise self._client.nothing_written() from None
+            key = names.new_object("attachments", at, self._env.random)
+            data = encode_attachment(request.writes, at)
+            await self._client.create(key, data)
+            own_payloads[key] = attachment_payload(at.store_id, data)
+            try:
+                attached = replace(request, writes=Writes(), attachment=key)
+                decision = await self._decide(Write(attached, fences, self._replica.last_sent), timeout_s)
+            finally:
+                del own_payloads[key]
+            if decision.verdict is not Verdict.COLLECTED:
+                return decision
+
+    async def _decide(self, write: Write, timeout_s: float) -> Decision:
+        """The last part of the time goes to withdrawing the write, which turns "unknown" into "not written"."""
+        loop = asyncio.get_running_loop()
+        withdrawal_s = min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)
+
+        def withdraw(withdrawal_s: float) -> None:
+            self._writer.withdraw(write, write.lost_lease() or self._client.nothing_written())
+            # Counted from now, so that a process that was paused past its timeout still looks at the log.
+            timers.append(
+                loop.call_later(withdrawal_s, lambda: write.give_up(self._client.unavailable("reach the log")))
+            )
+
+        def check_denials(denials: Denials) -> None:
+            if denials.are_lasting and not self._has_written:
+                withdraw(_DENIAL_CHECK_S)
+            elif not self._has_written:
+                timers.append(loop.call_later(_DENIAL_CHECK_S, check_denials, denials))
+
+        timers = [loop.call_later(timeout_s - withdrawal_s, withdraw, withdrawal_s)]
+        check_denials(Denials(self._client))
+        write.result.add_done_callback(retrieve_failure)
+        try:
+            with self.tracking(write):
+                if self.is_closed:
+                    write.give_up(Error(CLOSED))
+                else:
+                    self._writer.add(write)
+                decision = await write.result
+        finally:
+            for timer in timers:
+                timer.cancel()
+        self._has_written |= decision.verdict <= Verdict.EDITED
+        if decision.verdict is Verdict.CANCELLED and write.error:
+            raise write.error
+        return decision
+
+
+class _NeverDecided(Error):
+    pass
+
+
+def _refusal(decision: Decision) -> Error:
+    key = None if decision.key is None else show_key(decision.key)
+    match decision.verdict:
+        case Verdict.CONFLICT if key is not None:
+            return Conflict(f"{key!r} is not as expected, so nothing was written. Read it again and retry.", key)
+        case Verdict.CONFLICT:
+            return Conflict("The log has moved on, so nothing was changed. Try again.")
+        case Verdict.LEASE_LOST:
+            return LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
+        case Verdict.OLD_LINEAGE:
+            return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
+        case Verdict.NOT_A_NUMBER:
+            return Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
+        case _:
+            return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")

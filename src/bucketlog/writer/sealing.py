@@ -1,0 +1,48 @@
+"""Copies the rounds in `head` to a segment, so that a later round can drop them."""
+
+import asyncio
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.errors import Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Index
+from bucketlog.protocol.segments import SegmentRef, encode_segment
+from bucketlog.tasks import stop
+
+
+class Sealer:
+    def __init__(self, client: BucketClient) -> None:
+        self._client = client
+        self._upload: asyncio.Task[SegmentRef | None] | None = None
+        self.last_key = ""  # whoever sealed the newest segment is first in line for upkeep
+
+    def start_if_due(self, head: Head, due_bytes: int) -> None:
+        if self._upload is None and sum(frame.size for frame in head.unsealed()) >= due_bytes:
+            self._upload = asyncio.create_task(self._seal(head))
+
+    async def wait(self, timeout_s: float | None) -> None:
+        if self._upload and not self._upload.done():
+            await asyncio.wait([self._upload], timeout=timeout_s)
+
+    def index_of(self, head: Head) -> Index:
+        """Head's index, with our segment if its upload is confirmed and it still comes next."""
+        if self._upload and self._upload.done():
+            segment = self._upload.result()
+            is_on_this_log = segment and any(frame.chain == segment.last_chain for frame in head.frames)
+            if segment and is_on_this_log and (index := head.index.with_sealed(segment)):
+                return index
+            self._upload = None
+        return head.index
+
+    async def close(self) -> None:
+        await stop(self._upload)
+
+    async def _seal(self, head: Head) -> SegmentRef | None:
+        key = self.last_key = names.new_object("segments", head.position, self._client.env.random)
+        segment, data = encode_segment(key, head.position.store_id, head.unsealed())
+        try:
+            await self._client.create(key, data)
+        except Unavailable:
+            return None
+        return segment
