@@ -4,12 +4,14 @@ import asyncio
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep, take
+from msgspec.structs import replace
 
 from bucketlog import LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.heartbeat import Damaged, Heartbeat
+from bucketlog.leases.keeper import keeper_of
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.settling import commit_and_settle
 from bucketlog.leases.takeover import Sighting, revoke
@@ -23,12 +25,15 @@ from bucketlog_lab.simulation.world import World
 # The holder
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
 @virtual
-async def test_a_holder_stops_as_soon_as_the_log_shows_its_grant_closed():
+async def test_a_holder_stops_as_soon_as_the_log_shows_its_grant_closed(is_replaced):
     with World() as world:
         a, b = await world.start("a"), await world.start("b")
         lease = await take(a)
         await checkout_of(b).commit(grants.closing(lease.grant))
+        if is_replaced:
+            await take(b)
         await a.db.sync()
         await asyncio.sleep(1.5)
         assert lease.is_lost
@@ -76,16 +81,28 @@ async def test_an_interrupted_contender_gives_back_no_grant_but_its_own():
 @virtual
 async def test_a_commit_that_was_settled_by_cancelling_it_is_not_taken_for_saved():
     with World() as world:
-        a = await world.start("a", timeout=5)
-        world.bucket.inject("hang", "PUT", "head")
-
-        def heal():
-            world.bucket.heal()
-            return True
-
+        a, b = await world.start("a", timeout=5), await world.start("b")
+        swap = world.bucket.inject("hang", "PUT", "head", client="a")
+        committing = a.spawn(commit_and_settle(checkout_of(a), build_request(put={"k": 1}), [], lambda: True))
+        await swap.reached()
+        world.bucket.inject("outage", client="a")
+        await asyncio.sleep(6)
+        [doubt] = (a.machine.path / ".bucketlog" / "doubts").iterdir()
+        assert not (await b.db.outcome(doubt.name)).saved
+        world.bucket.heal()
         with pytest.raises(Unavailable):
-            await commit_and_settle(checkout_of(a), build_request(put={"k": 1}), [], heal)
-        assert not (await a.db.get("k")).exists
+            await committing
+
+
+@pytest.mark.parametrize("change", [{}, {"commit": 0}, {"store_id": bytes(16)}, {"lineage": bytes(8)}], ids=str)
+@virtual
+async def test_the_front_of_head_keeps_a_lease_only_if_it_is_of_the_log_that_granted_it(change):
+    with World() as world:
+        checkout = checkout_of(a := await world.start("a"))
+        lease, keeper = await take(a), keeper_of(checkout)
+        [kept] = keeper._granted()
+        keeper._judge(kept, replace(checkout.position, **change), None, a.env.moment())
+        assert lease.is_lost == bool(change)
 
 
 @pytest.mark.parametrize("ending", ["suspended", "ended", "ended after it was resumed"])

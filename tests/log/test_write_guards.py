@@ -17,7 +17,7 @@ from bucketlog.tuning import Tuning
 from bucketlog.writer.attachments import Attachments, Prepared, ReadAhead
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.pending import Exposure, Write
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
 NOTHING_INLINE = Tuning(seal_bytes=1, inline_min_bytes=0, inline_max_bytes=0, kept_rounds=0, tail_rounds=1)
@@ -175,7 +175,7 @@ async def test_a_write_that_a_rewind_overtakes_is_refused():
 
 @virtual
 async def test_a_write_that_begins_after_a_rewind_is_not_refused_for_it():
-    with World() as world:
+    with World(bucket=VirtualBucket(latency_s=0.0001)) as world:  # so quick that its last head still seems fresh
         a, b = await two_checkouts(world)
         await a.db.put("k", 1)
         rewound = await b.db.rewind(0)
