@@ -91,6 +91,33 @@ stories marked with a star.
 None was in the core of the protocol (the swap, the window, the fence, the floor). Nearly all were where two error
 paths met, and about half involved the local disk.
 
+## Asking for a cause
+
+0.1.0 passed 100,000 seeds and still ran jobs twice after an outage, because the checker allowed any number of starts
+up to `attempts`. A second start now needs a recorded trouble of that runner. With ordinary seeds nearly every runner
+has one, so some seeds draw only faults that excuse nothing: an outage of the whole bucket, a slow restore, or a wrong
+date. In the same way, a cancelled call used to be "unknown", which allows anything. Now one that names no write counts
+as refused, and the audit settles each that it names.
+
+The first 5,000 or so seeds with these rules found six bugs, all in code written to cure the same kinds of fault:
+
+| Bug | Kind |
+|---|---|
+| A job that ended refused a neighbour's write that had borrowed its fence, and the neighbour failed. | job spent |
+| An import that was cancelled as it tidied up named no write, though it was saved. | wrong answer |
+| A rewind that collection overtook missed the jobs that it should have cancelled. | job outlived its rewind |
+| A new runner that had heard only dates a month old ended jobs as already expired, so their ids could run again. | forgot too soon |
+| Under the same dates, a machine that was minutes behind set the log's time back a month, and history was dropped. | forgot too soon |
+| A combiner that kept few rounds never judged a post, so a live runner could not take its job back. | needless start |
+
+Three failures were beyond any product, and the simulation was changed:
+
+- A request that hangs outlives an outage by its timeout, which is longer than these TTLs of 3 s. A watcher that starts
+  after the outage may then rightly take the job. A silent outage now holds requests and releases them when it ends.
+- A write from a pool is fenced by every lease that its process has open, so cancelling one job may fail its neighbour.
+  That is excused only in a process that has had a cancelled job, a lock, or a trouble.
+- A machine and the bucket that are both a month ahead agree, and jobs are pruned. No seed does both.
+
 ## What it does not cover
 
 - Code between two awaits is atomic here, so races between processes inside SQLite or the file system are left to the
@@ -100,4 +127,5 @@ paths met, and about half involved the local disk.
   numbers, and the checker has no model of two histories with one number.
 - Fleets have 2 to 6 machines. Half of the seeds shard the inbox from two writers up, but the pacing of a real crowd
   is not tested.
+- No job fails to start, since none is a process. A runner that stands aside is left to the direct tests.
 - "Two holders" is checked for locks. Jobs are checked by starts, fences and results.

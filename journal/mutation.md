@@ -1,0 +1,71 @@
+# Finding checks that cannot fail
+
+In 0.1.0, five guards could each be deleted with about 640 tests and 258 seeds still passing, and renaming a class
+changed the stored format unnoticed. Coverage had shown none of this, since the tests ran those lines.
+
+| Option | Verdict |
+|---|---|
+| Keep every seed that once failed | Dropped. With seven old bugs put back, five of their seeds passed: what a seed does shifts with the code. |
+| More planted bugs | Kept, but they test the simulation, and only for bugs that someone thought of. |
+| A general tool such as mutmut | Not tried. It also changes constants and operators, and we wanted the guards alone. |
+| **`tools/mutate.py`** | Chosen. It forces one condition or operand, or removes one `raise` or check, and runs the direct tests that reach it. |
+
+## Results
+
+Each run gave a mutant 8 to 20 seconds of tests, without seeds or child processes, on ten cores of a busy machine. A
+mutant that hung counts as caught. Later passes retried only survivors, and matched them by text, so the last column
+may be a few too high.
+
+| Code | Mutants | Missed at first | Missed now |
+|---|---|---|---|
+| `protocol/` | 404 | 83 | 49 |
+| The write path | 394 | 203 | 172 |
+| Collection and the trail | 101 | 33 | 29 |
+| Leases, and a job's custody | 487 | 261 | 197 |
+
+An earlier pass over the formats and collection had already added tests. The code that supervises child processes, the
+local copy and the S3 client have not been mutated.
+
+These could have given a wrong answer, and now each has a test that fails without it:
+
+- **Writes.** Sending the fence to the log at all. Refusing a write locally only at a current head, and never while it
+  is in doubt. Not judging by a copy that is behind. Reading again what a large commit had read ahead. Not taking a
+  cancelled write for a saved one after a suspension. Most steps of `WriteState`.
+- **Reads of `head`.** Another store's head, rounds that follow another history, and a 304 for a damaged copy.
+- **Leases.** Closing a grant only once its heartbeat is revoked. The whole wait after `recover`. A grant that is heard of
+  too late. Not taking a cancelled grant for a committed one. A front of `head` from another log.
+- **Jobs.** Not resuming another runner's attempt, a retried job, or one from before a recovery.
+- **The trail.** Not believing one that a rolled-back history left.
+
+No mutant showed a bug in the product.
+
+## The survivors
+
+They were sorted by reading, not by proof.
+
+| Kind | Examples | Why there is no test |
+|---|---|---|
+| Pacing, the largest group | When to poll, post, combine, back off, list the inbox, queue for a key, or take a watcher's seat | Any value is safe. Benchmarks measure them. |
+| Short cuts | Read-ahead, sizes checked before a slow check, a frame with no attachments | The slow way gives the same answer. |
+| Tests for `None` | `write.seen`, `child.fork`, `replica.front` | They are there for the type checker, and are always true. |
+| Doubled guards | `fence.check()` before a commit that checks again. Two tests that the copy is at `head`. A renewal after the deadline. | Each is backed by the other. Removing both tests of the copy fails a test. |
+| Erring on the safe side | An older renewal moving the deadline back. A repair that was not needed. | They cost time or a lease, never an answer. |
+| Wording | Which reason a lost lease or a failed collection gives | |
+
+These are real gaps:
+
+- **The reprieve after an outage.** About half of its conditions survive. It can only delay a takeover, so no promise
+  of leases rests on it, but a mistake there would start a job twice. The simulation catches its removal as a whole.
+- **A write's lineage,** when another process brings the copy past a rewind during the poll. No direct test reaches the
+  second look. Without it the write gets a groundless `Conflict`.
+- **Rare ends of a lease or a claim:** a close that meets a rewind, a claim whose outcome is unknown and whose job has
+  gone, and which error a withdrawn write raises.
+- **Fences in a forked child.** Their tests run in the child, which the tool's coverage does not see, so it cannot judge them.
+- **Ageing history from a machine whose date is before all of it.** Neither way of forcing that branch fails a test.
+
+## Wrong guesses
+
+- **That a survivor means no test.** The digest check survived the first pass although it has a test: 418 tests reach
+  that line, and only 103 fitted the budget. Survivors are now retried against the files nearest to them.
+- **That a test named for a guard exercises it.** Three new ones passed without their guard. In one, the write was
+  settled by a path that never returns the verdict in question. Each guard above was removed again to see its test fail.
