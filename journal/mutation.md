@@ -54,7 +54,7 @@ They were sorted by reading, not by proof.
 
 These are real gaps:
 
-- **The reprieve after an outage.** About half of its conditions survive. It can only delay a takeover, so no promise
+- **The reprieve after an outage.** Of its 36 mutants, 22 survive. It can only delay a takeover, so no promise
   of leases rests on it, but a mistake there would start a job twice. The simulation catches its removal as a whole.
 - **A write's lineage,** when another process brings the copy past a rewind during the poll. No direct test reaches the
   second look. Without it the write gets a groundless `Conflict`.

@@ -72,6 +72,13 @@ def job_write(commit, at):
     return saved("x", commit, at, lease="job/j", generation=1)
 
 
+def resumed_after(closer):
+    """Runner b claims the job and never starts it, and `closer` closes that grant."""
+    turns = [("w", "closed"), ("b", "granted"), (closer, "closed"), ("a", "granted")]
+    log = [logged(n, at=n, author=author, **{turn: ["job/j"]}) for n, (author, turn) in enumerate(turns, 2)]
+    return [*attempt(1, 1), *log, *job_write(6, 7)]
+
+
 def slots(*times):
     starts = [event for n, at in enumerate(times, 1) for event in attempt(n, at, job=f"slot {n}")]
     return [*starts, Scheduled(name="n", period_s=60, began=0, served_from=0, at=180)]
@@ -121,6 +128,7 @@ BAD = {
         [*SUBMITTED_AND_REWOUND, *attempt(3, 9)],
     ),
     "two schedules fire": ("slot run twice", slots(10, 40, 70, 100, 130, 160)),
+    "a job goes on after another runner's claim has expired": ("write after its grant closed", resumed_after("w")),
     "a delayed job starts at once": ("started too soon", [*attempt(1, 2), Due(job="j", at=300)]),
     "a schedule stops": ("schedule silenced", slots(10)),
     "a saved write is missing from a later read": ("wrong read", [*A1_THEN_A2, get("a", (1, 1), 2, 5)]),
@@ -235,6 +243,7 @@ GOOD = {
     ],
     "a job goes on under a new grant": [*EXPIRED, logged(3, author="a", granted=["job/j"]), *job_write(4, 2)],
     "a second rewind brings back a job's records": [*SUBMITTED_AND_REWOUND, logged(3, rewound_to=1), *attempt(4, 9)],
+    "a job goes on after another runner has handed it back unstarted": resumed_after("b"),
     "a delayed job waits": [*attempt(1, 301), Due(job="j", at=300)],
     "each slot runs once": slots(10, 70, 130),
     "an offline read is behind": [*A1_THEN_A2, get("a", (1, 1), 1, 50)],

@@ -38,7 +38,7 @@ def _check_fences(history: History, starts: dict[tuple[str, int], Started], turn
                 if sent.generation < turn < commit and not history.is_lost(turn):
                     if _resumes(history, starts, sent, turn):
                         generation = turn
-                    elif (sent.lease, turn) in starts or sent.lease in history.log[turn].granted:
+                    elif (sent.lease, turn) in starts or _was_kept(history, sent.lease, turn, lease_turns):
                         break
             ends = _next(lease_turns, generation), _next(history.recoveries, generation)
             closed = min((end for end in ends if end is not None), default=commit)
@@ -46,6 +46,12 @@ def _check_fences(history: History, starts: dict[tuple[str, int], Started], turn
                 history.fail(
                     "write after its grant closed", f"{sent} is commit {commit}, but {closed} closed the grant"
                 )
+
+
+def _was_kept(history: History, lease: str, turn: int, turns: list[int]) -> bool:
+    """Whether that commit made a grant which its own holder did not hand back."""
+    grant, end = history.log[turn], history.log.get(_next(turns, turn) or -1)
+    return lease in grant.granted and not (end and lease in end.closed and end.author == grant.author)
 
 
 def _resumes(history: History, starts: dict[tuple[str, int], Started], sent: Sent, turn: int) -> bool:

@@ -152,7 +152,8 @@ async def _audit(client: Client) -> None:
             async with client.lease(name, ttl=3, wait=None):
                 await records.add(client)
     if jobs := await client.node.db.jobs.list():
-        await client.node.db.work(holding.definitions(client), ttl=3, concurrency=4, until_idle=True)
+        definitions = holding.definitions(client) | schedules.definitions(client)
+        await client.node.db.work(definitions, ttl=3, concurrency=4, until_idle=True)
         jobs = await client.node.db.jobs.list()
     for job in jobs:
         allowed = 0 if job.id in client.stage.retried_jobs else holding.ATTEMPTS.get(job.name, 0)

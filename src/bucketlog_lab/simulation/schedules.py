@@ -38,16 +38,19 @@ async def audit(clients: list[Client]) -> None:
     clients[0].record(Scheduled, name=_NAME, period_s=_PERIOD_S, began=0.0, served_from=served_from)
 
 
-async def _serve(client: Client, schedule: str, seconds: float) -> None:
+def definitions(client: Client, schedule: str | None = None) -> dict[str, JobDefinition]:
     async def report(job: Any) -> None:
         client.record(Due, job=job.id, at=(slot_of(_NAME, job.id) or 0) - EPOCH_S - _DATE_ERROR_S)
         await asyncio.sleep(1)
 
+    return {_NAME: JobDefinition(function=client.job(report), schedule=schedule)}
+
+
+async def _serve(client: Client, schedule: str, seconds: float) -> None:
     control = WorkControl()
     running_loop().call_later(seconds, control.drain)
-    definition = JobDefinition(function=client.job(report), schedule=schedule)
     with client.operation("work"):
-        await client.node.db.work({_NAME: definition}, ttl=3, control=control)
+        await client.node.db.work(definitions(client, schedule), ttl=3, control=control)
 
 
 ACTIVITIES: dict[str, Activity] = {KEEP_SCHEDULE: keep_schedule, SUBMIT_FOR_LATER: submit_for_later}
