@@ -13,6 +13,7 @@ from bucketlog.api.status import Status
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.transfer import Exported, Imported
 from bucketlog.api.views import Scan, View
+from bucketlog.checkout import write_ids
 from bucketlog.errors import (
     Conflict,
     Corrupt,
@@ -32,7 +33,6 @@ from bucketlog.errors import (
 from bucketlog.history.events import Change, Commit, LineageChanged
 from bucketlog.protocol.numbers import ExactFloat
 from bucketlog.snapshots.reports import Collection, Recovery, Snapshot, Verification
-from bucketlog.writer.doubts import write_ids
 
 if TYPE_CHECKING:
     from bucketlog.jobs.control import WorkControl

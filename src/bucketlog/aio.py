@@ -5,6 +5,7 @@ from bucketlog.api.opening import init_async as init
 from bucketlog.api.opening import join_async as join
 from bucketlog.api.opening import open_async as open
 from bucketlog.api.recovery import recover_async as recover
+from bucketlog.checkout import write_ids
 from bucketlog.errors import (
     Conflict,
     Corrupt,
@@ -21,7 +22,6 @@ from bucketlog.errors import (
     Unavailable,
     Unfinished,
 )
-from bucketlog.writer.doubts import write_ids
 
 __all__ = [
     "Conflict",

@@ -190,7 +190,7 @@ async def test_0_1_0_reads_the_mark_as_a_time_before_which_it_owes_nothing(world
     db = (await world.start("engineer")).db
 
     def next_slot_of_0_1_0(schedule):
-        mark, _ = db._checkout.local.view().get(keys.MARK + b"job")
+        mark, _ = db._checkout.view().get(keys.MARK + b"job")
         return cron.next_slot(schedule, "UTC", json.loads(mark)) - EPOCH_S
 
     await db.schedules.apply(starts.definition(schedule="0 12 * * *"))

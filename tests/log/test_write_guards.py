@@ -272,7 +272,7 @@ async def test_records_that_were_read_ahead_are_read_again_once_they_have_change
     with World(tuning=NOTHING_INLINE if change == "restore" else Tuning(attachment_bytes=50)) as world:
         a, b = await two_checkouts(world)
         await a.db.put("k", "old")
-        local = checkout_of(a.db).local
+        local = checkout_of(a.db)._local
         at = local.view().position
         upload = encode_attachment(build_request(put={"k": "mine"}).writes, at)
         prepared = Prepared(attachment_payload(at.store_id, upload), at.round)
@@ -292,7 +292,7 @@ async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_
         checkout = checkout_of((await world.start("a", timeout=5)).db)
         at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
         world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
-        attachments = Attachments(checkout.client, checkout.local, at.store_id, Signal())
+        attachments = Attachments(checkout.client, checkout._local, at.store_id, Signal())
         world.bucket.inject("outage", "GET", key)
         assert attachments.prepared(key) is None
         await asyncio.sleep(120)

@@ -280,7 +280,7 @@ def absence_is_not_checked(refusal, judge, request):
 async def outcome_takes_undecided_for_refused(outcome, checkout, id):
     window, at = window_of(id), (await checkout.head()).position
     with suppress(HistoryGone):
-        return await checkout.replica.find_decision(id, window.start - 1, min(at.round, window[-1]))
+        return await checkout._replica.find_decision(id, window.start - 1, min(at.round, window[-1]))
 
 
 # Upkeep

@@ -241,7 +241,7 @@ async def names_in_use(world):
         query = "SELECT m.name || '.' || c.name FROM sqlite_master m, pragma_table_info(m.name) c"
         paths |= {name for (name,) in connection.execute(query)}
     markers = {re.sub("[0-9a-f]+(?=-|$)", "N", key) for key in world.bucket.keys("census/")}
-    return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout.access._note.name}
+    return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout._access._note.name}
 
 
 @virtual

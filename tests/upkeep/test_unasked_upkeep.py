@@ -96,7 +96,7 @@ async def test_a_crowd_of_followers_neither_races_nor_polls_for_upkeep():
         await asyncio.sleep(60)
         assert len(grants_made(await writer.db.log(system=True))) <= 2
         assert len({by for _, by, verb, key, _ in world.bucket.requests[quiet:] if (verb, key) == ("PUT", "head")}) <= 4
-        assert sum(node.db._checkout.follower.is_awake for node in nodes) <= 3
+        assert sum(node.db._checkout.health.is_awake for node in nodes) <= 3
 
 
 @virtual

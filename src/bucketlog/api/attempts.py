@@ -7,7 +7,7 @@ from typing import Any
 from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.checkout.turns import Turn, contended_key
 from bucketlog.errors import Conflict, Corrupt, InvalidInput, OutcomeUnknown
 from bucketlog.protocol.proposals import Request
@@ -34,7 +34,7 @@ class TransactionRuns:
                     if saved := await self._try(function, max_staleness):
                         return saved
                 except Corrupt:
-                    if was_repaired or not self._checkout.replica.is_damaged:
+                    if was_repaired or not self._checkout.health.is_damaged:
                         raise
                     was_repaired = True
                 max_staleness = None

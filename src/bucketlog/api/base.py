@@ -10,10 +10,8 @@ from functools import partial, wraps
 from queue import Empty, SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import CLOSED, Checkout, naming_writes
 from bucketlog.errors import Error
-from bucketlog.writer.commit import CLOSED
-from bucketlog.writer.doubts import naming_writes
 
 A = TypeVar("A")
 T = TypeVar("T")

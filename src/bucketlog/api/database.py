@@ -17,7 +17,7 @@ from bucketlog.api.status import AsyncHealth, Health
 from bucketlog.api.transfer import AsyncTransfer, Transfer
 from bucketlog.api.upkeep import AsyncUpkeep, Upkeep
 from bucketlog.api.writes import AsyncWrites, Writes
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 

@@ -11,12 +11,11 @@ from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, LoopThread, blocking
 from bucketlog.api.writes import AsyncWrites, Writes
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, USER_LEASES, has_open_grants, user_lease
 from bucketlog.protocol.documents import is_number
-from bucketlog.writer.pending import Fence
 
 if TYPE_CHECKING:
     from bucketlog.leases import holder

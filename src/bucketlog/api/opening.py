@@ -15,7 +15,7 @@ from bucketlog.api.results import Position
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout
+from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
@@ -103,8 +103,7 @@ def open_async(
         require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(path)
         client = _client(membership.url, connection)
-        checkout = Checkout(folder, bytes.fromhex(membership.store_id), client)
-        checkout.follower.interval_s = poll_interval
+        checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
         database = AsyncDatabase(checkout, max_staleness)
         if follow:
             checkout.follow()

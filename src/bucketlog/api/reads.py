@@ -8,8 +8,8 @@ from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Position, Record
 from bucketlog.api.streams import AsyncStream, blocking_stream
 from bucketlog.api.views import Scan, View, read_record
-from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.local import copy
+from bucketlog.checkout import LocalView
+from bucketlog.errors import Unavailable
 from bucketlog.protocol.documents import encode_key, require_commit_number
 
 T = TypeVar("T")
@@ -125,15 +125,13 @@ class Reads(BlockingBase):
     sync = blocking(AsyncReads.sync)
     follow = blocking_stream(AsyncReads.follow)
 
-    def _read(self, reader: Callable[[copy.LocalView], T]) -> T:
+    def _read(self, reader: Callable[[LocalView], T]) -> T:
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""
         self._thread.require_same_process()
         checkout, max_staleness = self._inner._checkout, self._inner._max_staleness
-        if checkout.follower.note_read():
-            self._thread.loop.call_soon_threadsafe(checkout.follower.wake)
-        try:
+        if checkout.note_read():
+            self._thread.loop.call_soon_threadsafe(checkout.wake)
+        with checkout.noting_damage():
             if view := checkout.fresh_view(max_staleness):
                 return reader(view)
-        except Corrupt as error:
-            checkout.note_damage(error)
         return self._thread.run(checkout.read(reader, max_staleness))

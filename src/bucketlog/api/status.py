@@ -5,9 +5,9 @@ from typing import Literal
 from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
+from bucketlog.checkout import kept_copies
 from bucketlog.errors import Diverged, Unavailable
 from bucketlog.protocol.head import Head
-from bucketlog.replica.kept import kept_copies
 
 SyncState = Literal["current", "offline", "unreachable", "diverged"]
 
@@ -56,7 +56,7 @@ class AsyncHealth(AsyncBase):
     @property
     def is_combining(self) -> bool:
         """Whether this process is landing other writers' proposals just now."""
-        return self._checkout.writer.is_combining
+        return self._checkout.health.is_combining
 
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
@@ -79,7 +79,7 @@ class AsyncHealth(AsyncBase):
             problem=problem,
             confirmed_age_s=None if held.confirmed_at is None else max(0, checkout.env.now() - held.confirmed_at),
             changed_at=held.position.time,
-            disk_bytes=checkout.local.disk_bytes(),
+            disk_bytes=checkout.disk_bytes(),
             bucket=bucket,
             kept_copies=list(map(str, kept_copies(checkout.folder))),
         )

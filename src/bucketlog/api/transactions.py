@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.results import Record
 from bucketlog.api.views import View
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value

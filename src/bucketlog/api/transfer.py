@@ -10,10 +10,10 @@ from msgspec import Struct
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.views import View
+from bucketlog.checkout import naming_writes
 from bucketlog.errors import Diverged
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_message
-from bucketlog.writer.doubts import naming_writes
 
 
 class Imported(Struct, frozen=True):
@@ -75,7 +75,7 @@ class AsyncTransfer(AsyncBase):
             if self._max_staleness is not None:
                 raise
             # The bucket has lost a write that this copy is waiting for. Export is the way out, so it does not wait.
-            scan = View(checkout.local.view(), checkout.note_damage).scan(prefix)
+            scan = View(checkout.view(), checkout.note_damage).scan(prefix)
 
         def write(stop: threading.Event) -> int:
             if isinstance(file, str | os.PathLike):

@@ -5,7 +5,7 @@ import math
 
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking
 from bucketlog.api.results import Saved
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.progress import Progress

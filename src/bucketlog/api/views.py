@@ -7,8 +7,8 @@ from itertools import chain, repeat
 from typing import Self, TypeVar
 
 from bucketlog.api.results import Record
+from bucketlog.checkout import LocalView
 from bucketlog.errors import Corrupt, Error, without_advice
-from bucketlog.local import copy
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
 
@@ -17,7 +17,7 @@ T = TypeVar("T")
 _RECORDS_BETWEEN_PAUSES = 1024
 
 
-def read_record(view: copy.LocalView, key: str, encoded_key: bytes) -> Record:
+def read_record(view: LocalView, key: str, encoded_key: bytes) -> Record:
     position, entry = view.position, view.get(encoded_key)
     if entry is None:
         return Record(key, None, 0, position.commit, position.lineage.hex())
@@ -88,7 +88,7 @@ def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
 class View:
     """Shows one commit, however long it is read. Its reads are local and never wait."""
 
-    def __init__(self, view: copy.LocalView, note_damage: Callable[[Corrupt], None]) -> None:
+    def __init__(self, view: LocalView, note_damage: Callable[[Corrupt], None]) -> None:
         self.commit = view.position.commit
         self.lineage = view.position.lineage.hex()
         self._view = view

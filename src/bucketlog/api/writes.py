@@ -8,12 +8,12 @@ from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.base import AsyncBase, BlockingBase, blocking, call_plainly
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
+from bucketlog.checkout import Fence
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request, parse_id
-from bucketlog.writer.pending import Fence
 
 if TYPE_CHECKING:
     from bucketlog.jobs.model import Submission

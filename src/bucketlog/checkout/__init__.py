@@ -1,1 +1,19 @@
-"""The one door to the log for the layers above, and how a folder becomes a checkout."""
+"""The one door to the log for the layers above, with the names from below it that they need."""
+
+from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout, writes_under_way
+from bucketlog.local.copy import LocalView
+from bucketlog.replica.kept import kept_copies
+from bucketlog.replica.replica import NOT_RESTORED
+from bucketlog.replica.restore import read_manifest, read_part
+from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
+from bucketlog.replica.trail import Stretch, extend_trail
+from bucketlog.writer.commit import CLOSED
+from bucketlog.writer.doubts import naming_writes, write_ids
+from bucketlog.writer.pacing import crowd_delay_s
+from bucketlog.writer.pending import Fence
+
+__all__ = [
+    "CLOSED", "DEFAULT_TIMEOUT_S", "NOT_RESTORED", "Checkout", "Fence", "LocalView", "Stretch", "crowd_delay_s",
+    "extend_trail", "kept_copies", "list_rounds", "naming_writes", "read_attachments", "read_manifest", "read_part",
+    "read_rounds", "read_segment", "write_ids", "writes_under_way",
+]  # fmt: skip

@@ -2,23 +2,25 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.checkout.access import WriteAccess
-from bucketlog.errors import Corrupt, Error, NotRestored, OutcomeUnknown, without_advice
+from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable, without_advice
 from bucketlog.local.copy import LocalCopy, LocalView
+from bucketlog.progress import Progress
 from bucketlog.protocol.frames import Decision
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
 from bucketlog.replica.compacting import keep_compact
 from bucketlog.replica.follower import Follower
 from bucketlog.replica.replica import NOT_RESTORED, Replica
+from bucketlog.replica.restore import restore, view_at
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.commit import CLOSED, Committer
 from bucketlog.writer.doubts import Doubts
@@ -33,33 +35,92 @@ _FROZEN_S = 2.0
 writes_under_way: dict[object, Sequence[Fence]] = {}  # of all this process's checkouts, each with its fences
 
 
+class Health(NamedTuple):
+    """What one process knows of the log and of its own copy, at one moment."""
+
+    header: HeadHeader | None  # of the newest head that it has seen
+    head: Head | None  # if all of that was read
+    confirmed_at: float  # when the last request that confirmed it was sent
+    head_requests: int
+    slowdown: float  # by how much failures have stretched its polls
+    is_awake: bool
+    is_damaged: bool
+    error: Error | None  # why the last poll could not be applied, if waiting will not help
+    is_combining: bool
+    swapped_round: int  # the last round that it made
+    sealed_key: str | None  # the last segment that it uploaded
+
+
 class Checkout:
-    def __init__(self, folder: Path, store_id: bytes, client: BucketClient) -> None:
+    """All that the layers above may do with the log: `read`, `commit`, `update`, `sync` and `rounds`.
+
+    `client` gives them the bucket's other objects and its time. Call it on its loop, unless a method says otherwise.
+    """
+
+    def __init__(self, folder: Path, store_id: bytes, client: BucketClient, poll_interval_s: float = 1.0) -> None:
         self.folder = folder  # the .bucketlog directory
         self.store_id = store_id
         self.client = client
         self.bucket = client.bucket
         self.env = env = client.env
         self.timeout_s = client.patience_s
-        self.local = LocalCopy(folder, env, store_id)
-        self.replica = Replica(self.client, self.local, store_id)
-        self.follower = Follower(self.replica, self.local, env)
-        self.writer = Writer(self.client, self.local, self.replica)
-        self.access = WriteAccess(folder, client)
-        self._committer = Committer(self.client, self.replica, self.writer, Doubts(folder))
-        self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
-        self.tracking = self._committer.tracking
+        self._local = local = LocalCopy(folder, env, store_id)
+        self._replica = replica = Replica(client, local, store_id)
+        self._follower = follower = Follower(replica, local, env)
+        follower.interval_s = poll_interval_s
+        self._writer = Writer(client, local, replica)
+        self._access = WriteAccess(folder, client)
+        self._committer = Committer(client, replica, self._writer, Doubts(folder))
         self._is_following = False
         self._is_closed = False
         self._background: dict[asyncio.Task[None], None] = {}
         self._readings: dict[asyncio.Task[Any], None] = {}
 
+        # Following the log.
+        self.changed, self.poll, self.rounds = replica.changed, replica.poll, replica.rounds
+        self.watching, self.wake, self.note_read = follower.watching, follower.wake, follower.note_read
+        # What this machine holds, with no claim that it is current.
+        self.status, self.view = local.status, local.view
+        self.frames_after, self.recent_frames = local.frames_after, local.recent_frames
+        self.attachments = local.attachments
+        # Its disk. All but `scratch` are slow.
+        self.scratch, self.folded_parts, self.view_at = (
+            local.scratch,
+            local.folded_parts,
+            partial(view_at, client, local),
+        )
+        self.check, self.compact, self.purge = local.check, local.compact, local.purge
+        self.disk_bytes = local.disk_bytes
+        # Writing.
+        self.require_write_access = self._access.require
+        self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
+        self.tracking = self._committer.tracking
+        # For a recovery, which has no `head` to follow.
+        self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
+        self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
+        self.restore_salvaged = partial(restore, client, local, confirmation=None)
+
+    @property
+    def health(self) -> Health:
+        """Makes no request. Safe from any thread."""
+        replica, follower, writer = self._replica, self._follower, self._writer
+        seen = replica.header, replica.head, replica.confirmed_at, replica.last_sent, replica.slowdown()
+        written = writer.is_combining, replica.swapped_round, writer.builder.sealer.last_key
+        return Health(*seen, follower.is_awake, replica.is_damaged, follower.error, *written)
+
+    @property
+    def was_denied_writes(self) -> bool:
+        return self._access.is_doubted
+
+    def show_restores(self, progress: Progress) -> None:
+        self._replica.catch_up.progress = progress
+
     def follow(self) -> None:
         """Keep up with the log until closed."""
         if not self._is_following and not self._committer.is_closed:
             self._is_following = True
-            self.in_background(self.follower.run())
-            self.in_background(keep_compact(self.local, self.replica, self.client, self.note_damage))
+            self.in_background(self._follower.run())
+            self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
 
     def in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work` until it ends or the checkout is closed."""
@@ -71,18 +132,18 @@ class Checkout:
     @property
     def position(self) -> Position:
         """Where the local copy is, with no claim that this is current."""
-        if (status := self.local.status()) is None:
+        if (status := self._local.status()) is None:
             raise NotRestored(NOT_RESTORED)
         return status.position
 
     async def sync(self) -> Position:
         """Reach a position that was current after this call began."""
-        await self.while_progressing(self.replica.sync())
+        await self.while_progressing(self._replica.sync())
         return self.position
 
     async def head(self) -> Head:
         """Like `sync`, giving all of `head`."""
-        return await self.while_progressing(self.replica.whole_head())
+        return await self.while_progressing(self._replica.whole_head())
 
     async def while_progressing(self, reading: Awaitable[T]) -> T:
         """Raises `Unavailable` once a whole timeout passes in which no new object arrives."""
@@ -107,12 +168,12 @@ class Checkout:
 
     def fresh_view(self, max_staleness_s: float | None) -> LocalView | None:
         """The local copy, if it may answer without asking the bucket. Safe from any thread."""
-        if self.replica.is_damaged:
+        if self._replica.is_damaged:
             return None
-        view = self.local.view()
-        if (header := self.replica.header) and view.position.round < header.position.round:
+        view = self._local.view()
+        if (header := self._replica.header) and view.position.round < header.position.round:
             return None  # it lacks a write that this process saved
-        if self.local.unapplied.reach_past(view.position.round):
+        if self._local.unapplied.reach_past(view.position.round):
             return None  # or that another process of this checkout did
         if max_staleness_s is None:
             return view
@@ -120,62 +181,85 @@ class Checkout:
 
     async def read(self, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
-        if self.follower.note_read():
-            self.follower.wake()
-        for is_retry in False, True:
-            try:
-                if (view := self.fresh_view(max_staleness_s)) is None:
-                    await self.sync()
-                    view = self.local.view()
-                return reader(view)
-            except Corrupt as error:
-                if is_retry:
-                    raise
-                self.note_damage(error)
-        raise RuntimeError("unreachable")
+        if self._follower.note_read():
+            self._follower.wake()
+
+        async def read_once() -> T:
+            if (view := self.fresh_view(max_staleness_s)) is None:
+                await self.sync()
+            return reader(view or self._local.view())
+
+        return await self.repairing(read_once)
+
+    async def repairing(self, work: Callable[[], Awaitable[T]]) -> T:
+        """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more."""
+        with self.noting_damage():
+            return await work()
+        await self.sync()
+        return await work()
+
+    @contextmanager
+    def noting_damage(self) -> Iterator[None]:
+        """For work that can be left undone: damage ends the block, and the next poll repairs it."""
+        try:
+            yield
+        except Corrupt as error:
+            self.note_damage(error)
 
     def note_damage(self, error: Corrupt) -> None:
         """The next poll repairs the local copy. Safe from any thread."""
         if isinstance(error, DamagedObject):
             return
-        if not self.replica.is_damaged:
+        if not self._replica.is_damaged:
             logger.warning("%s. It will be repaired from the bucket.", without_advice(error))
-        self.replica.is_damaged = True
+        self._replica.is_damaged = True
 
     async def commit(self, request: Request, fences: Sequence[Fence] = (), timeout_s: float | None = None) -> Decision:
         """Save the request, or raise. When it returns, the local copy holds the write."""
         writes_under_way[write := object()] = fences
         try:
-            if self.access.is_doubted:
-                await self.access.require()
+            if self._access.is_doubted:
+                await self._access.require()
             return await self._committer.commit(request, fences, timeout_s or self.timeout_s)
         except OutcomeUnknown:
             if self.client.was_denied:
-                self.access.doubt()
+                self._access.doubt()
             raise
         finally:
             del writes_under_way[write]
 
+    async def update(
+        self, plan: Callable[[LocalView], Request | None], fences: Sequence[Fence] = (), max_staleness_s: float = 0
+    ) -> Decision | None:
+        """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again."""
+        give_up_at = self.env.now() + self.timeout_s
+        while request := await self.read(plan, max_staleness_s):
+            with suppress(Conflict):
+                return await self.commit(request, fences)
+            if self.env.now() >= give_up_at:
+                raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
+            max_staleness_s = 0
+        return None
+
     async def outcome(self, id: bytes) -> Decision | None:
+        """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         return await self._committer.outcome(id, self.timeout_s)
 
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""
         give_up_at = math.inf if timeout_s is None else self.env.now() + timeout_s
         self.follow()
-        with self.follower.watching():
+        with self._follower.watching():
             while (position := await self._sound_position()).round <= after and self.env.now() < give_up_at:
-                await self.replica.changed.wait(None if timeout_s is None else give_up_at - self.env.now())
-                if self.follower.error:
-                    raise self.follower.error
+                await self._replica.changed.wait(None if timeout_s is None else give_up_at - self.env.now())
+                if self._follower.error:
+                    raise self._follower.error
         return position
 
     async def _sound_position(self) -> Position:
-        if not (self.replica.is_damaged or self._is_closed):
-            try:
+        if not (self._replica.is_damaged or self._is_closed):
+            with self.noting_damage():
                 return self.position
-            except Corrupt as error:
-                self.note_damage(error)
         return await self.sync()
 
     async def close(self) -> None:
@@ -184,13 +268,13 @@ class Checkout:
             await self._committer.close()
             # Short-lived commands must finish these, or a checkout used only by them would never recover.
             with suppress(Error):
-                if self.replica.is_damaged:
+                if self._replica.is_damaged:
                     await self.sync()
-                elif self.replica.last_confirmed and self.local.needs_compacting():
-                    await self.env.offload(lambda: self.local.compact(quick=True))
+                elif self._replica.last_confirmed and self._local.needs_compacting():
+                    await self.env.offload(lambda: self._local.compact(quick=True))
         finally:
             self._is_closed = True
-            self.replica.changed.notify()
+            self._replica.changed.notify()
             await stop(*self._readings)
-            await self.replica.close()
-            self.local.close()
+            await self._replica.close()
+            self._local.close()

@@ -89,15 +89,15 @@ async def _join(
     env = client.env
     joined = Membership(client.bucket.url, store_id.hex(), is_joining=False)
     checkout = Checkout(folder, store_id, client)
-    checkout.replica.catch_up.progress = progress
-    checkout.replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
+    checkout._replica.catch_up.progress = progress
+    checkout._replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
     try:
         if not await env.offload(lambda: _holds_a_position(checkout)):
             may_write = await _spot_check_conditions(client)
             write_membership(folder, Membership(joined.url, joined.store_id, True), env.random.randbytes(4).hex())
             if not may_write:
-                checkout.access.doubt()
-            checkout.replica.is_joining = True
+                checkout._access.doubt()
+            checkout._replica.is_joining = True
         position = await checkout.sync()
         if read_membership(folder) != joined:
             write_membership(folder, joined, env.random.randbytes(4).hex())
@@ -119,12 +119,12 @@ def _holds_a_position(checkout: Checkout) -> bool:
                     f"it belongs to another store, {status.position.store_id.hex()}{source}, "
                     f"and {checkout.bucket.url} holds store {checkout.store_id.hex()}"
                 )
-            checkout.local.check(thorough=True, recount=False)
+            checkout._local.check(thorough=True, recount=False)
             return True
     except Corrupt as error:
         raise divergence.diverged(f"its files have been edited or damaged ({error})") from error
     note = read_membership(checkout.folder)
-    if checkout.local.has_files() and not (note and note.is_joining):
+    if checkout._local.has_files() and not (note and note.is_joining):
         raise divergence.diverged(f"{checkout.folder} holds records with no position in any log")
     return False
 

@@ -53,7 +53,7 @@ class Turn:
                 # A live waiter further forward would have acted sooner. One at a time, each dead one would cost a turn.
                 await self._remove(tickets[:place])
             else:
-                await checkout.replica.changed.wait(min(1.0, _POLL_S * place))
+                await checkout.changed.wait(min(1.0, _POLL_S * place))
                 await checkout.sync()
 
     def ended_by(self, request: Request) -> Request:

@@ -10,13 +10,13 @@ from bucketlog.api.base import checkout_of
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.leases import LeaseInfo
 from bucketlog.api.status import Status
+from bucketlog.checkout import LocalView
 from bucketlog.cli import gauges
 from bucketlog.errors import Error
 from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.manage import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.records import show_key
 
 _KEPT = 100  # commits, jobs and errors

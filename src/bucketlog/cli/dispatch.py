@@ -4,13 +4,13 @@ import os
 import signal
 from importlib import import_module
 
+from bucketlog.checkout import write_ids
 from bucketlog.cli import logs
 from bucketlog.cli.console import Console, ReaderLeft
 from bucketlog.cli.interruption import run_until_interrupted
 from bucketlog.cli.parsing import Answered, parse
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error
-from bucketlog.writer.doubts import write_ids
 
 
 def run(words: list[str]) -> int:

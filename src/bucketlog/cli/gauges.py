@@ -2,9 +2,9 @@
 
 from collections import Counter
 
+from bucketlog.checkout import LocalView
 from bucketlog.jobs import keys
 from bucketlog.leases.grants import open_grants
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.records import prefix_end
 
 

@@ -9,8 +9,8 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from bucketlog.checkout import naming_writes, write_ids
 from bucketlog.cli.session import Session
-from bucketlog.writer.doubts import naming_writes, write_ids
 
 _THREADS_WAIT_S = 1.0
 _NUDGE_S = 0.05

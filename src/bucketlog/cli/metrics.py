@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.cli import gauges, logs
 from bucketlog.errors import Error, InvalidInput
 
@@ -37,15 +37,15 @@ class _Checkout(Collector):
 
     def collect(self) -> Iterator[Metric]:
         checkout = self._checkout
-        is_healthy = checkout.follower.error is None and not checkout.replica.is_damaged
+        is_healthy = checkout.health.error is None and not checkout.health.is_damaged
         try:
             yield from list(self._local_copy())
         except Error:
             is_healthy = False
         yield _gauge("healthy", "0 while the local copy is damaged, diverged or unwritable.", is_healthy)
-        yield _gauge("awake", "1 while polling at full pace, because the checkout is read.", checkout.follower.is_awake)
-        yield _gauge("combining", "1 while landing other writers' proposals.", checkout.writer.is_combining)
-        yield _counter("head_requests", "Reads and swaps of head.", checkout.replica.last_sent)
+        yield _gauge("awake", "1 while polling at full pace, because the checkout is read.", checkout.health.is_awake)
+        yield _gauge("combining", "1 while landing other writers' proposals.", checkout.health.is_combining)
+        yield _counter("head_requests", "Reads and swaps of head.", checkout.health.head_requests)
         yield _counter("failed_requests", "Requests for the log that gave no usable answer.", checkout.client.failures)
         if self._job_events is not None:
             events = CounterMetricFamily("bucketlog_job_events", "This runner's attempts.", labels=["event"])
@@ -53,7 +53,7 @@ class _Checkout(Collector):
 
     def _local_copy(self) -> Iterator[Metric]:
         checkout = self._checkout
-        view = checkout.local.view()
+        view = checkout.view()
         position, age_s = view.position, view.status.age_s(checkout.env)
         info = GaugeMetricFamily("bucketlog_info", "The store and its lineage.", labels=["url", "lineage"])
         info.add_metric([checkout.bucket.url, position.lineage.hex()], 1)
@@ -61,7 +61,7 @@ class _Checkout(Collector):
         yield _gauge("commit", "The commit that this checkout shows.", position.commit)
         yield _gauge("confirmation_age_seconds", "Since the bucket last confirmed the local copy.", age_s)
         yield _gauge("last_change_timestamp_seconds", "When the log last changed.", position.time)
-        yield _gauge("disk_bytes", "The size of the local copy.", checkout.local.disk_bytes())
+        yield _gauge("disk_bytes", "The size of the local copy.", checkout.disk_bytes())
         leases = GaugeMetricFamily("bucketlog_leases", "Open leases in the store.", labels=["kind"])
         yield _labelled(leases, gauges.open_leases(view))
         jobs = GaugeMetricFamily("bucketlog_jobs", "Unfinished jobs in the store.", labels=["state"])

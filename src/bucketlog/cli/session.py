@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from bucketlog.api.base import checkout_of
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.opening import open_async
-from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout
+from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.cli import readers, text
 from bucketlog.cli.console import Console
 from bucketlog.errors import Unavailable
@@ -41,7 +41,8 @@ class Session:
             self.checkout = checkout = checkout_of(db)
             readers.announce(checkout.folder)
             with self.console.progress("restoring") as progress:  # a checkout that is far behind restores
-                checkout.replica.catch_up.progress = None if follow else progress
+                if not follow:
+                    checkout.show_restores(progress)
                 with self._offering_offline(checkout):
                     yield db
         finally:
@@ -65,7 +66,7 @@ class Session:
         began_at = checkout.env.now()
 
         def explain_wait() -> None:
-            if checkout.replica.confirmed_at < began_at and not checkout.client.progress:  # not just catching up
+            if checkout.health.confirmed_at < began_at and not checkout.client.progress:  # not just catching up
                 self.console.note(f"Still trying the bucket{checkout.client.reason()}. {_OFFLINE_ADVICE}")
 
         timer = asyncio.get_running_loop().call_later(_QUIET_WAIT_S, explain_wait)

@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import Literal
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, list_rounds
 from bucketlog.errors import HistoryGone
 from bucketlog.history import reading
 from bucketlog.history.events import Change, Commit
@@ -14,7 +14,6 @@ from bucketlog.local.merge import cut
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.records import SYSTEM, show_key
-from bucketlog.replica.rounds import list_rounds
 
 _LISTED_IMPORTS = 10_000
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not

@@ -7,7 +7,7 @@ from contextlib import aclosing
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading
 from bucketlog.history.events import Change, Event, LineageChanged
@@ -86,7 +86,7 @@ class Feed:
         self._round, self._chain, self._is_placed = reading.round_before(head, self._commit + 1), None, True
 
     async def _read(self, through_round: int) -> AsyncGenerator[Batch, None]:
-        async with aclosing(self._checkout.replica.rounds(self._round, through_round)) as rounds:
+        async with aclosing(self._checkout.rounds(self._round, through_round)) as rounds:
             while self._commit < self._through:
                 try:
                     frames = await anext(rounds)

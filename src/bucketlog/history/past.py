@@ -6,9 +6,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView, read_manifest
 from bucketlog.history import reading
-from bucketlog.local.copy import LocalView
 from bucketlog.local.digests import digest_after
 from bucketlog.local.merge import cut
 from bucketlog.local.table import Table
@@ -18,7 +17,6 @@ from bucketlog.protocol.frames import Frame, key_mark
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import Changes, Entry
-from bucketlog.replica.restore import read_manifest, view_at
 from bucketlog.snapshots.folding import parts_of
 
 
@@ -62,7 +60,7 @@ async def entry_at(checkout: Checkout, head: Head, key: bytes, commit: int) -> E
 async def parts_at(checkout: Checkout, head: Head, commit: int) -> list[Table]:
     """Every record at that commit, built beside the live copy and checked against the log's digest."""
     snapshot = snapshot_for(head, commit)
-    build = partial(view_at, checkout.client, checkout.local, head, snapshot)
+    build = partial(checkout.view_at, head, snapshot)
     if commit == snapshot.commit:
         return await parts_of(checkout, await build(snapshot.position.round + bool(snapshot.reset_commit)))
     last_round = reading.round_after(head, commit)

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from bucketlog.bucket.client import Missing
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, list_rounds, read_attachments, read_manifest, read_part
 from bucketlog.errors import Corrupt, HistoryGone, InvalidInput
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import select
@@ -17,8 +17,6 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage, SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes
-from bucketlog.replica.restore import read_manifest, read_part
-from bucketlog.replica.rounds import list_rounds, read_attachments
 
 T = TypeVar("T")
 
@@ -106,11 +104,9 @@ async def changes_in(checkout: Checkout, frame: Frame) -> Changes:
         await asyncio.sleep(0)
     if not frame.has_attachments:
         return frame.changes({})
-    try:
-        held = checkout.local.attachments([frame])
-    except Corrupt as error:
-        checkout.note_damage(error)
-        held = None
+    held = None
+    with checkout.noting_damage():
+        held = checkout.attachments([frame])
     try:
         return frame.changes(held or await read_attachments(checkout.client, checkout.store_id, [frame]))
     except Missing:
@@ -122,15 +118,15 @@ async def changes_in(checkout: Checkout, frame: Frame) -> Changes:
 
 async def open_part(checkout: Checkout, ref: PartRef) -> Table:
     """From the local copy if that has the same file, and otherwise from the bucket."""
-    table_set = checkout.local.scratch()
+    table_set = checkout.scratch()
     try:
-        for twin in checkout.local.view().tables.parts:
+        for twin in checkout.view().tables.parts:
             if twin.ref.checksum == ref.checksum:
                 await checkout.env.offload(partial(table_set.take([twin])[0].check, thorough=True))
                 return Table(table_set, ref)
     except Corrupt as error:
         checkout.note_damage(error)
-        table_set = checkout.local.scratch()
+        table_set = checkout.scratch()
     data = await read_part(checkout.client, ref)
     require_room(checkout.env, table_set.path, len(data))
     with disk_errors(table_set.path):

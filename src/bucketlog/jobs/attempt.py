@@ -10,7 +10,7 @@ from typing import Any, Final, TypeVar
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs import submit as submissions
@@ -24,7 +24,6 @@ from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, Wor
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.tenure import Tenure
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import build_request, decode_value, require_transaction
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import stop
@@ -100,7 +99,7 @@ class Attempts:
             if self._control.is_stopping:
                 held.interrupt("stopped")
             with suppress(Corrupt):
-                record = self._checkout.local.view().get(keys.JOB + held.entry.id.encode())
+                record = self._checkout.view().get(keys.JOB + held.entry.id.encode())
                 if record and record[1] > held.seen_version:
                     if ledger.decode(record[0], JobRecord).state == "cancelled":
                         held.interrupt("cancelled")
@@ -134,7 +133,7 @@ class Attempts:
 
     def _vacate(self, seat: bytes) -> None:
         del self._held[seat]
-        self._checkout.replica.changed.notify()
+        self._checkout.changed.notify()
 
     def _prepare(self, entry: JobEntry, seat: bytes) -> _Held:
         definition = self._definitions[entry.stored.name]

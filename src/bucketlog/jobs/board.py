@@ -9,10 +9,10 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Final
 
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.keys import Lane
-from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Entry, prefix_end
 
@@ -92,21 +92,21 @@ class Board:
                 self._known_skills[stored_hash] = ledger.decode(stored[0], Capabilities)
         return self._known_skills.get(stored_hash)
 
-    def catch_up(self, local: LocalCopy, now: float) -> None:
+    def catch_up(self, checkout: Checkout, now: float) -> None:
         """Reach the local copy's position. Records are read only at first, and after a long gap."""
         before, self.position = self.position, None  # if damage is met halfway, the next call starts afresh
-        if before and (status := local.status()) and status.position == before:
+        if before and (status := checkout.status()) and status.position == before:
             self.position = before
             return
-        frames = local.frames_after(before.round) if before else None
+        frames = checkout.frames_after(before.round) if before else None
         if before and frames and frames[0].follows(before) and not any(frame.is_reset for frame in frames):
-            attachments = local.attachments(frames)
+            attachments = checkout.attachments(frames)
             if attachments is not None:
                 for changes in (frame.changes(attachments) for frame in frames):
                     self._apply(zip(changes.keys, changes.values, changes.versions, strict=True), now)
                 self.position = frames[-1].position(before.store_id)
                 return
-        self._load(local.view(), now)
+        self._load(checkout.view(), now)
 
     def release_due(self, bucket_time: float, now: float) -> None:
         self._levels = {priority: level for priority, level in self._levels.items() if level}

@@ -11,7 +11,7 @@ from typing import Any, Final
 from msgspec import Struct
 
 from bucketlog.bucket.timekeeping import MARGIN_S
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.capabilities import Capabilities
@@ -20,7 +20,6 @@ from bucketlog.jobs.manage import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 

@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
@@ -25,7 +25,6 @@ from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 
 T = TypeVar("T")

@@ -6,12 +6,11 @@ from typing import TypeVar, get_args
 
 from msgspec.structs import replace
 
-from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Conflict, Corrupt, InvalidInput
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Conflict, InvalidInput
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobEntry, JobRecord
 from bucketlog.jobs.model import Job, JobState
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
@@ -22,11 +21,12 @@ JobEdit = Callable[[JobEntry, float], Request | None]  # None if the job is alre
 
 async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
     """Off the loop, since a week of jobs would hold up renewals."""
-    view = await checkout.read(lambda view: view, max_staleness_s)
-    try:
+
+    async def read() -> T:
+        view = await checkout.read(lambda view: view, max_staleness_s)
         return await checkout.env.offload(lambda: reader(view))
-    except Corrupt:
-        return await checkout.read(reader, max_staleness_s)  # which repairs the copy
+
+    return await checkout.repairing(read)
 
 
 def all_entries(state: records.State) -> Iterator[JobEntry]:

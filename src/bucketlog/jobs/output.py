@@ -15,12 +15,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.jobs import keys
 from bucketlog.jobs.manage import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
-from bucketlog.local.copy import LocalView
 from bucketlog.local.disk import entries, replace_file
 from bucketlog.protocol.records import prefix_end
 
@@ -71,7 +70,7 @@ async def keep_deleting_local(checkout: Checkout) -> None:
 
     while True:
         with suppress(Error, OSError):
-            await checkout.env.offload(lambda: delete_pruned(checkout.local.view()))
+            await checkout.env.offload(lambda: delete_pruned(checkout.view()))
         await asyncio.sleep(checkout.env.tuning.job_prune_interval_s)
 
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Final
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart
 from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.definitions import JobDefinition

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.jobs.model import WorkEvent, WorkReport
 
 Listener = Callable[[WorkEvent], object]
@@ -56,4 +56,4 @@ class Reporter:
                 await self._checkout.env.offload(self._untold.popleft())
             except Exception as error:
                 self.failure = self.failure or error
-                self._checkout.replica.changed.notify()
+                self._checkout.changed.notify()

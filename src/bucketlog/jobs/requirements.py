@@ -17,7 +17,7 @@ from itertools import dropwhile
 from pathlib import Path
 from typing import Final
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.leases.folder import leases_folder

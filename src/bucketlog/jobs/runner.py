@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any, Final
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, crowd_delay_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.attempt import Attempts
@@ -22,7 +22,6 @@ from bucketlog.leases.grants import RECOVERY
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
 from bucketlog.tasks import stop
-from bucketlog.writer.pacing import crowd_delay_s
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
@@ -59,14 +58,14 @@ class Runner:
         return len(self._board.running) > len(self._board.orphans)
 
     async def run(self, until_idle: bool) -> None:
-        loop, changed = asyncio.get_running_loop(), self._checkout.replica.changed
+        loop, changed = asyncio.get_running_loop(), self._checkout.changed
 
         def wake() -> None:
             loop.call_soon_threadsafe(changed.notify)
 
         self._control.listeners.append(wake)
         try:
-            with self._checkout.follower.watching():
+            with self._checkout.watching():
                 while (wake_at := self._step(until_idle)) is not None:
                     await changed.wait(min(wake_at - self._env.now(), _LONGEST_NAP_S))
         finally:
@@ -79,7 +78,7 @@ class Runner:
         """Start whatever is due. Returns when to look again, or None to end."""
         if failure := self._failure or self._reporter.failure:
             raise failure
-        if (error := self._checkout.follower.error) and not isinstance(error, DiskError | Corrupt):
+        if (error := self._checkout.health.error) and not isinstance(error, DiskError | Corrupt):
             raise error
         self._attempts.interrupt_as_needed()
         if self._control.is_draining:
@@ -128,17 +127,17 @@ class Runner:
 
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
-        replica, status = checkout.replica, checkout.local.status()
+        health, status = checkout.health, checkout.status()
         if self._board.skills is not self._readiness.skills:
             self._board.change_skills(self._readiness.skills)
         self._board.passed_over = self._attempts.unleased_ids()
-        self._board.catch_up(checkout.local, now)
+        self._board.catch_up(checkout, now)
         self._board.release_due(checkout.client.clock.earliest(), now)
-        poll_s, crowd = (replica.header.poll_s, replica.header.combining.crowd) if replica.header else (1.0, 0)
-        patience_s = (poll_s + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)) * replica.slowdown()
+        poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)
+        patience_s = (poll_s + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
             self._in_touch_since = now
-        self._confirmed_at = max(replica.confirmed_at, (status and status.confirmed_at) or -math.inf)
+        self._confirmed_at = max(health.confirmed_at, (status and status.confirmed_at) or -math.inf)
         return ClaimTiming(now, patience_s, self._in_touch_since)
 
     def _has_come(self, turn_at: float, timing: ClaimTiming) -> bool:
@@ -212,4 +211,4 @@ class Runner:
             self._failure = error
         finally:
             del self._tasks[purpose]
-            self._checkout.replica.changed.notify()
+            self._checkout.changed.notify()

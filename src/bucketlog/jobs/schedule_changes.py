@@ -6,14 +6,13 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs import cron, marks, schedules
 from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import decode_value, require_commit_size
 
 Action = Literal["added", "changed", "removed", "paused", "resumed", "unchanged", "kept"]

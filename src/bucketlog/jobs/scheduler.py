@@ -7,7 +7,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs import cron, ledger, marks, schedules
 from bucketlog.jobs import submit as submissions
@@ -17,7 +17,6 @@ from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.marks import Mark
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 

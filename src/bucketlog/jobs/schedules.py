@@ -8,11 +8,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.checkout import LocalView
 from bucketlog.jobs import cron, keys, ledger, marks
 from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.marks import Mark, OldMark
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request

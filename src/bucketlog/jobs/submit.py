@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobRecord

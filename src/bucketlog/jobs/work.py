@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Final
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import CLOSED, Checkout, LocalView
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.attempt import Attempts
@@ -20,10 +20,8 @@ from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.runner import Runner
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, require_ttl
 from bucketlog.leases.sweeper import Sweeper
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import stop
-from bucketlog.writer.commit import CLOSED
 
 MAX_CONCURRENCY: Final = 1000
 

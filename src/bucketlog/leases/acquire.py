@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases import grants
 from bucketlog.leases.deadline import Deadline
@@ -21,11 +21,9 @@ from bucketlog.leases.observations import Observations
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.settling import commit_and_settle
 from bucketlog.leases.takeover import Sighting, examine, seems_abandoned
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
-from bucketlog.writer.pending import Fence
 
 _GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat of a grant that is not open
 _LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
@@ -127,7 +125,7 @@ async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence]
     give_up_at = checkout.env.now() + 2 * checkout.timeout_s
 
     def is_worth_settling() -> bool:
-        return checkout.env.now() < give_up_at and not checkout.access.is_doubted
+        return checkout.env.now() < give_up_at and not checkout.was_denied_writes
 
     try:
         return await commit_and_settle(checkout, request, [*fences, _Pending(deadline)], is_worth_settling)
@@ -271,7 +269,7 @@ class _Contender:
 
     async def _pause(self, tries: int, give_up_at: float) -> None:
         """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
-        header = self._checkout.replica.header
+        header = self._checkout.health.header
         pause_s = backoff_s(self._env, tries, first_s=0.1, longest_s=header.poll_s if header else 1.0)
         due_in_s = [at - self._env.now() for at in (self._look_at, give_up_at)]
         await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

@@ -10,11 +10,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 
-from bucketlog.checkout.checkout import Checkout, writes_under_way
+from bucketlog.checkout import Checkout, Fence, writes_under_way
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.grants import lease_key
 from bucketlog.leases.inherited import inherited_fences
-from bucketlog.writer.pending import Fence
 
 
 class _Block:

@@ -5,7 +5,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.local.disk import replace_file
 
 

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, Page, Stored, Unknown
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.leases.grants import Terms
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap, wrap

@@ -9,7 +9,7 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.deadline import lease_lost

@@ -16,7 +16,7 @@ from msgspec import Struct
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE
@@ -88,7 +88,7 @@ class Keeper:
 
     async def _follow_log(self) -> None:
         """Only the local copy can show a grant closed, or a log that was rolled back and has grown again."""
-        replica, failures = self._checkout.replica, 0
+        failures = 0
         while True:
             self._is_wanted.clear()
             if not (granted := self._granted()):
@@ -98,7 +98,7 @@ class Keeper:
             timing = min((kept.renewal.timing for kept in granted), key=lambda timing: timing.ttl_s)
             if age_s < timing.head_check_s - 0.001:
                 failures = 0
-                await replica.changed.wait(min(1.0, timing.head_check_s - age_s))
+                await self._checkout.changed.wait(min(1.0, timing.head_check_s - age_s))
             else:
                 if failures:
                     await asyncio.sleep(backoff_s(self._env, failures, longest_s=2 * timing.longest_retry_s))
@@ -110,17 +110,17 @@ class Keeper:
     async def _poll(self, granted: list[_Kept]) -> None:
         with suppress(Error):
             try:
-                await self._checkout.replica.poll()
+                await self._checkout.poll()
             except Diverged:
                 _stop(granted, LOG_GONE)
 
     def _look_at_log(self, granted: list[_Kept]) -> float:
         """Returns the age of what it saw."""
         checkout = self._checkout
-        if isinstance(checkout.follower.error, Diverged):
+        if isinstance(checkout.health.error, Diverged):
             _stop(granted, LOG_GONE)
         try:
-            view = checkout.local.view()
+            view = checkout.view()
             commit, status = view.position.commit, view.status
             for kept in granted:
                 if kept.open_at_commit == commit or kept.grant.is_held(view):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import CREATE
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.leases.folder import leases_folder, write_note
 from bucketlog.leases.grants import RECOVERY, Grant

@@ -4,7 +4,7 @@ import asyncio
 
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import Deadline
 from bucketlog.leases.grants import Terms

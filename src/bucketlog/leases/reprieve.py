@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Final
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant
@@ -40,7 +40,7 @@ class Reprieve:
         self._testing_since = math.inf
         self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
         self._returned_at = -math.inf
-        if checkout.replica.slowdown() > 1 or roster.was_failing:  # it may have started during an outage
+        if checkout.health.slowdown > 1 or roster.was_failing:  # it may have started during an outage
             self._note_lapse(math.inf)
 
     async def notice_pauses(self) -> None:

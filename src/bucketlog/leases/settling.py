@@ -4,11 +4,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, HistoryGone, OutcomeUnknown
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
-from bucketlog.writer.pending import Fence
 
 
 async def commit_and_settle(

@@ -2,11 +2,10 @@
 
 from msgspec import Struct
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.leases.grants import Grant, open_grants
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.observations import Observations
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.names import HEARTBEATS, round_of
 
 

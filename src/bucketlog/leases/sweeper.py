@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
@@ -15,7 +15,6 @@ from bucketlog.leases.observations import Observations
 from bucketlog.leases.reprieve import Reprieve
 from bucketlog.leases.survey import survey
 from bucketlog.leases.takeover import Sighting, examine, revoke
-from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import stop
@@ -81,7 +80,7 @@ class Sweeper:
             return True
         try:
             if self._checkout.position.commit != self._work_at[0]:
-                view = self._checkout.local.view()
+                view = self._checkout.view()
                 self._work_at = view.position.commit, grants.has_open_grants(view) or grants.is_recovering(view)
             return self._work_at[1]
         except Error:  # the follower reports it, and repairs what it can

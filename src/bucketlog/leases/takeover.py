@@ -3,7 +3,7 @@
 import enum
 
 from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.leases.grants import Grant
 from bucketlog.leases.heartbeat import Damaged, Heartbeat, Renewed, Revoked
 from bucketlog.leases.observations import Observations

@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, try_lock
 from bucketlog.maintenance.stagger import staggered_s
@@ -82,7 +82,7 @@ class Census:
 
     def _note_pace(self) -> None:
         """Each count changes a slowed pace a little. If none does, the fleet has shrunk too far to draw a counter."""
-        header = self._checkout.replica.header
+        header = self._checkout.health.header
         if header and header.poll_s != self._poll_s:
             self._poll_s = header.poll_s
             self._wait_for_a_count()
@@ -95,14 +95,14 @@ class Census:
 
     async def _recount(self) -> None:
         self._wait_for_a_count()
-        if self._checkout.follower.is_awake:
+        if self._checkout.health.is_awake:
             head = await self._checkout.head()
             if head.index.poll_s == self._poll_s:
                 await self._count(is_recount=True)
 
     async def _mark(self) -> None:
         checkout, random = self._checkout, self._env.random
-        if not checkout.follower.is_awake:
+        if not checkout.health.is_awake:
             self._speaks_for_checkout = None
             return
         with suppress(OSError):

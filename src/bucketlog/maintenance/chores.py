@@ -3,7 +3,7 @@
 import enum
 
 from bucketlog.bucket.timekeeping import Timekeeper
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
 from bucketlog.maintenance.tiers import plan_merges
 from bucketlog.protocol.head import Head
@@ -36,13 +36,13 @@ def due_chores(
 
 
 def is_sealer(checkout: Checkout, head: Head) -> bool:
-    return bool(head.index.segments) and head.index.segments[-1].key == checkout.writer.builder.sealer.last_key
+    return bool(head.index.segments) and head.index.segments[-1].key == checkout.health.sealed_key
 
 
 def is_overdue(checkout: Checkout) -> bool:
     """Only for the process that made the newest round, so that a crowd that exits does not race. No request."""
-    head = checkout.replica.head
-    if head is None or head.position.round != checkout.replica.swapped_round:
+    head = checkout.health.head
+    if head is None or head.position.round != checkout.health.swapped_round:
         return False
     return bool(chores_for(checkout, head, only_overdue=True))
 
@@ -51,7 +51,7 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
     clock, tuning = checkout.client.clock, checkout.env.tuning
     chores = due_chores(head, clock, tuning, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
     # Every writer waits on a combiner, so it leaves slow work to others.
-    return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.writer.is_combining]
+    return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.health.is_combining]
 
 
 def _is_snapshot_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:

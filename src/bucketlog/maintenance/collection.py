@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt, Error, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.checkout import Checkout, Fence, read_manifest
+from bucketlog.errors import Error, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.maintenance import census
@@ -25,11 +25,9 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, RaiseFloor, SnapshotRef
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.segments import oldest_attachment
-from bucketlog.replica.restore import read_manifest
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
 from bucketlog.transfer.workspace import sweep_workspaces
-from bucketlog.writer.pending import Fence
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
@@ -97,10 +95,8 @@ class _Collector:
         await self._client.delete([entry.key for entry in garbage])
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
-        try:
-            await checkout.env.offload(checkout.local.purge)
-        except Corrupt as error:
-            checkout.note_damage(error)
+        with checkout.noting_damage():
+            await checkout.env.offload(checkout.purge)
         return self._report(head, garbage, heartbeats, dry_run=False)
 
     async def _change_history(self) -> None:

@@ -5,13 +5,12 @@ from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 
 from bucketlog.bucket.client import Missing
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Stretch, extend_trail
 from bucketlog.errors import Conflict, Corrupt
 from bucketlog.history.reading import rounds_backwards
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.trail import Stretch, extend_trail
 
 
 async def leave_trail(checkout: Checkout, head: Head, through: int) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
 from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer
@@ -20,7 +20,6 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import stop
 from bucketlog.tuning import Tuning
-from bucketlog.writer.pending import Fence
 
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
 _LOOK_AFTER_ROUNDS = 64
@@ -55,17 +54,17 @@ class Maintainer:
 
     async def _step(self) -> bool:
         """Whether it did any chore."""
-        replica, now = self._checkout.replica, self._env.now()
-        if replica.header is None or replica.is_damaged or self._checkout.follower.error:
+        health, now = self._checkout.health, self._env.now()
+        if health.header is None or health.is_damaged or health.error:
             return False
-        self._head = head = replica.head or self._head
-        if replica.head or self._looked_at is None:
-            self._looked_at = replica.header.position
+        self._head = head = health.head or self._head
+        if health.head or self._looked_at is None:
+            self._looked_at = health.header.position
         if head and is_sealer(self._checkout, head) and head.index.segments[-1].key != self._served_segment:
             self._served_segment = head.index.segments[-1].key
             return bool(self._due(head, is_sealer=True) and await self._keep_up())
         is_due = head is not None and bool(self._due(head, is_sealer=False))
-        if not (is_due or self._has_moved_far(self._looked_at, replica.header.position)):
+        if not (is_due or self._has_moved_far(self._looked_at, health.header.position)):
             self._act_at = None
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
             self._wait_for_others(is_due)
@@ -73,7 +72,7 @@ class Maintainer:
             self._act_at = None
             if is_due and self._waits_for_generation is not None:
                 return await self._keep_up()
-            if not replica.header.is_crowded(self._checkout.client.time(), self._tuning):
+            if not health.header.is_crowded(self._checkout.client.time(), self._tuning):
                 self._head = await self._checkout.head()
                 self._looked_at = self._head.position
         return False
@@ -96,15 +95,15 @@ class Maintainer:
 
     def _holder(self) -> int:
         """The generation of the lease, or of the wait after a recovery; 0 if it is free."""
-        view = self._checkout.local.view()
+        view = self._checkout.view()
         return version_of(view, grants.lease_key(grants.MAINTENANCE)) or version_of(view, grants.RECOVERY)
 
     async def _keep_up(self) -> bool:
         generation = self._holder()
-        if not self._checkout.replica.swapped_round:
-            await self._checkout.access.require()  # cheaper for a read-only checkout than asking for the lease
+        if not self._checkout.health.swapped_round:
+            await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
         done = await keep_up(self._checkout)
-        self._head = self._checkout.replica.head or self._head
+        self._head = self._checkout.health.head or self._head
         if not done and generation and self._holder() == generation:
             # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
             is_first_look, self._examined = self._examined != generation, generation
@@ -174,7 +173,7 @@ async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> None
     logger.info("upkeep: %s", chore)
     match chore:
         case Chore.MERGE:
-            await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.replica.head)
+            await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.health.head)
         case Chore.SNAPSHOT:
             await take_snapshot(checkout, fences=fences)
         case Chore.COLLECT:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, read_segment
 from bucketlog.errors import Conflict
 from bucketlog.maintenance.tiers import plan_merges
 from bucketlog.protocol import names
@@ -12,9 +12,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import MergeSegments
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.segments import SegmentRef, encode_segment
-from bucketlog.replica.rounds import read_segment
 from bucketlog.tasks import in_lanes
-from bucketlog.writer.pending import Fence
 
 
 async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence] = ()) -> None:

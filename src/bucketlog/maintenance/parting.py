@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.maintenance.chores import Chore
 from bucketlog.maintenance.maintainer import keep_up

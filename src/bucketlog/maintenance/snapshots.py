@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, read_manifest
 from bucketlog.errors import Conflict, Corrupt
 from bucketlog.history.reading import replanning
 from bucketlog.progress import Progress
@@ -11,11 +11,9 @@ from bucketlog.protocol.index import Configure
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.restore import read_manifest
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.reports import Snapshot
 from bucketlog.snapshots.uploads import Uploader
-from bucketlog.writer.pending import Fence
 
 _TRIES = 4
 

@@ -13,7 +13,7 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.protocol import divergence, names
@@ -24,15 +24,12 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.replica.trail import Stretch, extend_trail
 from bucketlog.resets.remains import intact_index
 from bucketlog.resets.reset import Replacement, reset_frame
 from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploader
-from bucketlog.writer.doubts import naming_writes
-from bucketlog.writer.pending import Fence
 
 _READS_TO_BELIEVE = 4
 
@@ -49,14 +46,14 @@ class _Found(Struct, frozen=True):
 async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Sequence[Fence]) -> Recovery:
     env = checkout.env
     try:
-        await env.offload(partial(checkout.local.check, thorough=True))
+        await env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
     began_at, found = checkout.position, await _examine(checkout)
     await _require_unhealthy(checkout, began_at, found)
     salvage = Salvage(checkout)
     await salvage.run(b"" if found.head else found.body, may_skip=found.head is None)
-    view = checkout.local.view()
+    view = checkout.view()
     held = view.position
     if dry_run:
         return _report(checkout, found, began_at, held, salvage)
@@ -90,7 +87,7 @@ async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Seque
         index = replace(index, snapshots=[uploaded.edit(start, index, frame.time, commit).snapshot])
         return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
-    if recent := checkout.local.recent_frames():  # so that checkouts a little behind can prove that they are
+    if recent := checkout.recent_frames():  # so that checkouts a little behind can prove that they are
         chains = [recent[0].previous, *(frame.chain for frame in recent)]
         await extend_trail(checkout.client, held.store_id, Stretch.ending_at(recent[-1].round, chains))
     copies = {found.replaces: await _keep_head(checkout, found, held)}
@@ -172,7 +169,7 @@ async def _require_unhealthy(checkout: Checkout, held: Position, found: _Found) 
     divergence.require_same_store(held.store_id, head.position)
     try:
         divergence.require_not_ahead(held, head.position)
-        await checkout.replica.catch_up.is_proven_prefix(held, head)
+        await checkout.is_proven_prefix(held, head)
     except Diverged as error:
         if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
             raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
@@ -196,7 +193,7 @@ def _disputed_rounds(checkout: Checkout, found: _Found, held: Position) -> tuple
     """The rounds of a rolled-back bucket that the local copy cannot show to be its own."""
     if (head := found.head) is None:
         return None
-    frames = [*checkout.local.recent_frames(), *(checkout.local.frames_after(head.position.round) or [])]
+    frames = [*checkout.recent_frames(), *(checkout.frames_after(head.position.round) or [])]
     ours = {held.chain, *(frame.previous for frame in frames)}
     theirs = [(frame.round - 1, frame.previous) for frame in head.frames] + [(head.position.round, head.position.chain)]
     theirs += [(segment.last_round, segment.last_chain) for segment in head.index.segments]

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.bucket.retry import backoff_s
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, Unavailable
 from bucketlog.history.reading import changes_in
 from bucketlog.local.fold import fold
@@ -46,7 +46,6 @@ from bucketlog.protocol.records import (
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.uploads import Uploaded, Uploader
-from bucketlog.writer.pending import Fence
 
 _REFOLDS = 2
 _MOST_CARRIED_BYTES = 64 << 20
@@ -117,7 +116,7 @@ class Replacement:
         return digest_bytes(int.from_bytes(parts) + self._moved)
 
     def fold_carried(self, checkout: Checkout, stop: threading.Event) -> None:
-        table_set, expected = checkout.local.scratch(), self.digest(1)
+        table_set, expected = checkout.scratch(), self.digest(1)
         run = write_run(table_set, iter([newest_by_key(self.carried())]))
         self.parts = fold(table_set, Tables(self.parts, [run] if run else []), stop)
         self._carried, self._moved, self.carried_bytes = {}, 0, 0
@@ -179,7 +178,7 @@ class Reset:
         checkout, uploaded, refolds, failures = self._checkout, None, 0, 0
         raced_until = failed_until = 0.0
         while True:
-            head, etag = await checkout.head(), checkout.replica.etag
+            head, etag = await checkout.head(), checkout._replica.etag
             if decision := await checkout.while_progressing(self._advance(records, head.position)):
                 return decision
             if records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS:
@@ -193,11 +192,11 @@ class Reset:
                 uploaded = await self._uploader.upload(records.parts, records.at, records.at, head.index.floor, offers)
                 failed_until = self._env.now() + checkout.timeout_s
                 raced_until = self._env.now() + checkout.timeout_s * _RACING_TIMEOUTS
-            elif checkout.replica.head is head and checkout.local.view().position == head.position:
+            elif checkout.health.head is head and checkout.view().position == head.position:
                 self._check_fences()
                 proposed = self._next_head(head, records, uploaded)
                 undo = self._write.note_sent(proposed.position.round)
-                reply = await checkout.replica.swap(proposed, etag, {})
+                reply = await checkout._replica.swap(proposed, etag, {})
                 if isinstance(reply, Stored):
                     frame = proposed.frames[-1]
                     decision = Decision(self._write.id, Verdict.COMMITTED, frame.commit, frame.lineage, frame.round)
@@ -217,7 +216,7 @@ class Reset:
         """Carry the rounds up to there. If one of them is ours, an earlier swap landed."""
         checkout = self._checkout
         try:
-            async with aclosing(checkout.replica.rounds(records.at.round, to.round)) as batches:
+            async with aclosing(checkout.rounds(records.at.round, to.round)) as batches:
                 async for frames in batches:
                     if frames[0].previous != records.at.chain:
                         raise HistoryGone
@@ -245,7 +244,7 @@ class Reset:
         """The local copy is at the head that will be replaced."""
         for fence in self._fences:
             fence.check()
-            if version_of(self._checkout.local.view(), fence.key) != fence.generation:
+            if version_of(self._checkout.view(), fence.key) != fence.generation:
                 raise LeaseLost(f"The grant of {show_key(fence.key)!r} has closed, so nothing was written.")
 
     def _next_head(self, head: Head, records: Replacement, uploaded: Uploaded) -> Head:
@@ -257,7 +256,7 @@ class Reset:
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
         if records.dependents:
-            records = records.with_writes(records.dependents.endings(self._checkout.local.view()), commit)
+            records = records.with_writes(records.dependents.endings(self._checkout.view()), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
         frame = reset_frame(at, draft, self._write.id, self._note, uploaded, self._checkout.client.time())
         index = replace(index, snapshots=[*index.snapshots, uploaded.edit(at, index, frame.time, commit).snapshot])

@@ -5,11 +5,10 @@ from collections.abc import Sequence
 from contextlib import aclosing
 from functools import partial
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, LocalView, read_rounds
 from bucketlog.errors import Corrupt
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
-from bucketlog.local.copy import LocalView
 from bucketlog.local.merge import select
 from bucketlog.local.stopping import until
 from bucketlog.local.table import Table
@@ -18,10 +17,8 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
-from bucketlog.replica.rounds import read_rounds
 from bucketlog.resets.reset import Dependents, Overtaken, Replacement, Reset
 from bucketlog.snapshots.folding import current, in_thread
-from bucketlog.writer.pending import Fence
 
 _TRIES = 4
 
@@ -61,5 +58,5 @@ async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head
 
 
 def _system_parts(checkout: Checkout, view: LocalView, stop: threading.Event) -> list[Table]:
-    table_set = checkout.local.scratch()
+    table_set = checkout.scratch()
     return [Table(table_set, ref) for ref in write_parts(table_set, until(stop, view.stream(SYSTEM, END)))]

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec import Struct
 
 from bucketlog.bucket.client import DamagedObject, Missing
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
@@ -16,7 +16,6 @@ from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.replica.restore import restore
 from bucketlog.resets.remains import intact_frames
 from bucketlog.tasks import in_lanes
 
@@ -98,13 +97,13 @@ class Salvage:
         checkout, start = self._checkout, 0
         for end, frame in enumerate(frames):
             if frame.is_reset:
-                await checkout.replica.catch_up.apply(frames[start:end], checkout.store_id, None)
+                await checkout.apply_salvaged(frames[start:end])
                 before, manifest_key = checkout.position, (frame.notes()[0].key or b"").decode()
                 await self._restore(SnapshotRef(manifest_key, before, 0, frame.commit), [frame])
                 if frame.lineage != before.lineage:
                     self.rewinds.append(Lineage(frame.lineage, before, "rewind", frame.commit))
                 start = end + 1
-        await checkout.replica.catch_up.apply(frames[start:], checkout.store_id, None)
+        await checkout.apply_salvaged(frames[start:])
 
     async def _skip_to(self, key: str) -> bool:
         held = self._checkout.position
@@ -113,7 +112,7 @@ class Salvage:
             at = manifest.position
             if at.lineage == held.lineage and at.round > held.round and total_digest(manifest.parts) == at.digest:
                 if held.commit:
-                    await self._checkout.replica.catch_up.keep_copy()
+                    await self._checkout.keep_copy()
                 await self._restore(SnapshotRef(key, at, manifest.size), [])
                 return True
         return False
@@ -121,4 +120,4 @@ class Salvage:
     async def _restore(self, snapshot: SnapshotRef, frames: list[Frame]) -> None:
         end: Position = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         head = Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
-        await restore(self._client, self._checkout.local, head, None)
+        await self._checkout.restore_salvaged(head)

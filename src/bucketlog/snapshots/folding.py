@@ -5,9 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt
-from bucketlog.local.copy import LocalView
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.local.table import Table
 from bucketlog.protocol.head import Head
 
@@ -25,18 +23,15 @@ async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T]) ->
 
 async def parts_of(checkout: Checkout, view: LocalView, imported: Sequence[Table] = ()) -> list[Table]:
     """Raises `Corrupt` unless the view's records add up to its position's digest."""
-    return await in_thread(checkout, partial(checkout.local.folded_parts, view, imported))
+    return await in_thread(checkout, partial(checkout.folded_parts, view, imported))
 
 
 async def current(checkout: Checkout) -> tuple[Head, LocalView]:
     """A current head, and a checked view at or just after it."""
-    for is_retry in False, True:
+
+    async def checked() -> tuple[Head, LocalView]:
         head = await checkout.head()
-        try:
-            await checkout.env.offload(partial(checkout.local.check, thorough=False))
-            return head, checkout.local.view()
-        except Corrupt as error:
-            if is_retry:
-                raise
-            checkout.note_damage(error)
-    raise RuntimeError("unreachable")
+        await checkout.env.offload(partial(checkout.check, thorough=False))
+        return head, checkout.view()
+
+    return await checkout.repairing(checked)

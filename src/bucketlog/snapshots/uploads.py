@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.checkout import read_manifest
 from bucketlog.errors import Corrupt
 from bucketlog.local.table import Table
 from bucketlog.progress import Progress, unreported
@@ -14,7 +15,6 @@ from bucketlog.protocol import names
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
 from bucketlog.protocol.position import Position
-from bucketlog.replica.restore import read_manifest
 from bucketlog.tasks import in_lanes
 
 

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import pairwise
 
 from bucketlog.bucket.client import Missing
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
 from bucketlog.errors import Corrupt, Unavailable, without_advice
 from bucketlog.local.digests import digest_of
 from bucketlog.progress import Progress, unreported
@@ -14,8 +14,6 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
-from bucketlog.replica.restore import read_manifest, read_part, view_at
-from bucketlog.replica.rounds import read_attachments, read_segment
 from bucketlog.snapshots.reports import Verification
 from bucketlog.tasks import in_lanes
 
@@ -24,8 +22,8 @@ _PROBLEMS_SHOWN = 10
 
 
 async def verify_checkout(checkout: Checkout) -> Verification:
-    check = partial(checkout.env.offload, partial(checkout.local.check, thorough=True))
-    repaired = checkout.replica.is_damaged
+    check = partial(checkout.env.offload, partial(checkout.check, thorough=True))
+    repaired = checkout.health.is_damaged
     try:
         await check()
     except Corrupt as error:
@@ -140,6 +138,6 @@ class _Inspection:
     async def _replay(self, head: Head) -> None:
         """As a join would, then working out the digest from the records themselves."""
         checkout = self._checkout
-        view = await view_at(self._client, checkout.local, head, head.index.snapshots[-1], head.position.round)
+        view = await checkout.view_at(head, head.index.snapshots[-1], head.position.round)
         if await checkout.env.offload(partial(digest_of, view)) != head.position.digest:
             raise Corrupt("with the rounds after it, its records do not add up to the log's digest")

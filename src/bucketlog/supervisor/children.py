@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from bucketlog import host
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.leases.deadline import lease_lost
 from bucketlog.leases.folder import leases_folder, remove_note

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Error, InvalidInput, LeaseHeld
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.fences import ambient_fences

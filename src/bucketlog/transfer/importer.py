@@ -9,7 +9,7 @@ from itertools import chain, islice
 from math import isqrt
 from typing import Final, TypeVar
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
 from bucketlog.local.merge import concatenate, merge
@@ -30,7 +30,6 @@ from bucketlog.transfer.sorting import Merge, Repeats, Run, Sort, refs_of, table
 from bucketlog.transfer.source import Chunk, File, Source, opened
 from bucketlog.transfer.workers import do_jobs
 from bucketlog.transfer.workspace import Workspace, name_of, sweep_workspaces
-from bucketlog.writer.pending import Fence
 
 T = TypeVar("T")
 
@@ -130,7 +129,7 @@ class Importer:
         folder = self._checkout.folder
         if len(firsts) < 2:
             sweep_workspaces(folder, self._env)
-            return Workspace(self._checkout.local.scratch())
+            return Workspace(self._checkout.scratch())
         workspace = Workspace.open(folder, name_of(pack(firsts[0])), self._env)
         sweep_workspaces(folder, self._env, older_than_s=0)
         return workspace

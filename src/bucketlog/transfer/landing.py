@@ -7,9 +7,8 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError
-from bucketlog.local.copy import LocalView
 from bucketlog.local.table import Table
 from bucketlog.progress import Progress, unreported
 from bucketlog.protocol import names
@@ -19,7 +18,6 @@ from bucketlog.protocol.position import Position
 from bucketlog.resets.reset import Overtaken, Replacement, Reset
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.transfer.workspace import Workspace, name_of
-from bucketlog.writer.pending import Fence
 
 _BUILDS: Final = 4
 _NOTE_EVERY_S: Final = 1.0
@@ -93,7 +91,7 @@ class Landing:
         if not (is_recent and self._workspace.holds(built.parts)):
             return None
         # On a shelf of the checkout's, where its restore after the commit will find them.
-        parts = self._checkout.local.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
+        parts = self._checkout.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
         return Replacement(parts, built.at)
 
     async def _recall_uploads(self, lineage: bytes) -> None:

@@ -9,7 +9,7 @@ from bucketlog.api.opening import init_async, join_async
 from bucketlog.api.status import Status
 from bucketlog.cli import text
 from bucketlog.cli.session import Session, optional
-from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
+from bucketlog.errors import Diverged, InvalidInput, Unavailable
 from bucketlog.local.folder import FOLDER_NAME, asides_of
 from bucketlog.snapshots.reports import spell_span
 
@@ -52,11 +52,8 @@ async def sync(session: Session) -> None:
         checkout = checkout_of(db)
         position = await db.sync(session.args.to)
         session.console.done(position, f"At commit {position.commit}.")
-        try:
-            with optional:
-                await checkout.env.offload(checkout.local.compact)  # other short commands do only the quick part
-        except Corrupt as error:
-            checkout.note_damage(error)  # closing repairs it
+        with checkout.noting_damage(), optional:  # closing repairs it
+            await checkout.env.offload(checkout.compact)  # other short commands do only the quick part
 
 
 async def status(session: Session) -> int:

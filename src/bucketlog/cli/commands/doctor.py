@@ -2,7 +2,7 @@
 
 from bucketlog.api.base import checkout_of
 from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
 from bucketlog.cli.session import Session
 from bucketlog.environment import Environment
@@ -10,7 +10,6 @@ from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
 from bucketlog.jobs.requirements import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
-from bucketlog.replica.replica import NOT_RESTORED
 
 
 async def doctor(session: Session) -> int:

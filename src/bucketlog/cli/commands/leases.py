@@ -5,7 +5,7 @@ import os
 from contextlib import suppress
 
 from bucketlog.api.base import checkout_of
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
 from bucketlog.cli.session import Session
@@ -34,7 +34,7 @@ async def lock(session: Session) -> int:
 async def _explain_the_wait(session: Session, checkout: Checkout) -> None:
     await asyncio.sleep(_NOTICEABLE_WAIT_S)
     with suppress(Error):  # the acquisition meets it too
-        grant = read_grant(checkout.local.view(), user_lease(session.args.name))
+        grant = read_grant(checkout.view(), user_lease(session.args.name))
         if grant and grant.pid != checkout.env.process_id():
             session.console.note(f"Waiting for {session.args.name!r}, which {grant.holder} (pid {grant.pid}) holds.")
 

@@ -10,7 +10,7 @@ from typing import get_args
 from msgspec.structs import asdict
 
 from bucketlog.api.base import checkout_of
-from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout import Checkout
 from bucketlog.cli import logs, readers
 from bucketlog.cli.session import Session
 from bucketlog.errors import Diverged, NotRestored
@@ -40,9 +40,9 @@ async def follow(session: Session) -> None:
             while not signals:
                 await stopped.wait(_LOOK_S)
                 if read_at != (read_at := readers.last_read_ns(checkout.folder)):
-                    checkout.follower.wake()
-                if isinstance(checkout.follower.error, Diverged | NotRestored):  # only a person can mend these
-                    raise checkout.follower.error
+                    checkout.wake()
+                if isinstance(checkout.health.error, Diverged | NotRestored):  # only a person can mend these
+                    raise checkout.health.error
             logs.event("stopped", signal=signal.Signals(signals[0]).name)
 
 
@@ -96,22 +96,22 @@ def _monitored(session: Session, checkout: Checkout, job_events: Mapping[str, in
 
 async def _log_changes(checkout: Checkout) -> None:
     """Outages and new lineages, once each; and with `--verbose`, the commits reached."""
-    replica, client, env = checkout.replica, checkout.client, checkout.env
-    shown, confirmed, failures = replica.header, replica.last_confirmed, client.failures
+    health, client, env = checkout.health, checkout.client, checkout.env
+    shown, confirmed, failures = health.header, health.confirmed_at, client.failures
     failing_since: float | None = None
     is_out = False
     while True:
         await asyncio.sleep(1)
-        if replica.last_confirmed > confirmed:
+        if (health := checkout.health).confirmed_at > confirmed:
             if is_out and failing_since is not None:
                 logs.event("bucket reachable again", outage_s=round(env.now() - failing_since))
-            confirmed, failures, failing_since, is_out = replica.last_confirmed, client.failures, None, False
+            confirmed, failures, failing_since, is_out = health.confirmed_at, client.failures, None, False
         elif client.failures > failures:
             failing_since = failing_since or env.now()
             if not is_out and env.now() - failing_since >= _OUTAGE_S:
                 is_out = True
                 logs.event("bucket unreachable", logging.WARNING, reason=client.reason().strip(" ()"))
-        if (header := replica.header) and shown:
+        if (header := health.header) and shown:
             if header.position.lineage != shown.position.lineage:
                 logs.event("lineage changed", commit=header.position.commit, lineage=header.position.lineage.hex())
             elif header.position.commit != shown.position.commit:
