@@ -1,47 +1,17 @@
 """bucketlog for asyncio: the same names, awaitable."""
 
-from bucketlog.api.database import AsyncDatabase as Database
-from bucketlog.api.opening import init_async as init
-from bucketlog.api.opening import join_async as join
-from bucketlog.api.opening import open_async as open
-from bucketlog.api.recovery import recover_async as recover
-from bucketlog.checkout import write_ids
-from bucketlog.errors import (
-    Conflict,
-    Corrupt,
-    DiskError,
-    Diverged,
-    Error,
-    HistoryGone,
-    InvalidInput,
-    JoinRefused,
-    LeaseHeld,
-    LeaseLost,
-    NotRestored,
-    OutcomeUnknown,
-    Unavailable,
-    Unfinished,
-)
+from typing import TYPE_CHECKING
 
-__all__ = [
-    "Conflict",
-    "Corrupt",
-    "Database",
-    "DiskError",
-    "Diverged",
-    "Error",
-    "HistoryGone",
-    "InvalidInput",
-    "JoinRefused",
-    "LeaseHeld",
-    "LeaseLost",
-    "NotRestored",
-    "OutcomeUnknown",
-    "Unavailable",
-    "Unfinished",
-    "init",
-    "join",
-    "open",
-    "recover",
-    "write_ids",
-]
+from bucketlog.api import database, leases, names, opening
+from bucketlog.api.names import *  # noqa: F403
+
+Database = database.AsyncDatabase
+Lease = leases.AsyncLease
+init = opening.init_async
+join = opening.join_async
+open = opening.open_async
+recover = opening.recover_async
+
+if not TYPE_CHECKING:
+    __all__ = [*names.__all__, *names.LAZY, "Database", "Lease", "init", "join", "open", "recover"]
+    __getattr__ = names.load

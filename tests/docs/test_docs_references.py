@@ -2,7 +2,6 @@
 
 import inspect
 import re
-import typing
 
 import pytest
 from manual import PAGES, ROOT, prose_of, text_of
@@ -29,16 +28,9 @@ def anchors_of(page):
 
 
 def parameters_of(function):
-    """Names and defaults. The keys of an `Unpack[Options]` have none that can be seen."""
-    found = {}
-    for name, parameter in inspect.signature(function).parameters.items():
-        if parameter.kind is parameter.VAR_KEYWORD:
-            options = parameter.annotation
-            options = eval(options, function.__globals__) if isinstance(options, str) else options
-            found |= dict.fromkeys(typing.get_args(options)[0].__optional_keys__ - FOR_SIMULATIONS - {"timeout"}, ...)
-        elif name != "self":
-            found[name] = parameter.default
-    return found
+    parameters = inspect.signature(function).parameters
+    unlisted = {"timeout", *FOR_SIMULATIONS} if parameters.keys() >= FOR_SIMULATIONS else {"self"}
+    return {name: parameter.default for name, parameter in parameters.items() if name not in unlisted}
 
 
 @pytest.mark.parametrize("page", PAGES)
@@ -85,8 +77,7 @@ def test_signatures_match_the_code():
                 shown = re.search(rf"`{re.escape(prefix + name)}\((.*?)\)`", REFERENCE)
                 assert shown, f"{prefix}{name} has no signature in the reference"
                 actual, documented = parameters_of(function), parameters_of(eval(f"lambda {shown[1]}: 0"))
-                assert documented.keys() == actual.keys(), prefix + name
-                assert all(actual[key] in (..., default) for key, default in documented.items()), prefix + name
+                assert documented == actual, prefix + name
 
 
 @pytest.mark.parametrize("name", ERRORS)

@@ -8,7 +8,7 @@ from lease_stage import TTL, checkout_of, open_names, take
 
 import bucketlog
 from bucketlog import HistoryGone, LeaseHeld, OutcomeUnknown
-from bucketlog.api.base import LoopThread
+from bucketlog.api.thread import LoopThread
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World

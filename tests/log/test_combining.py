@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog import Error, OutcomeUnknown
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.checkout.turns import Turn
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft

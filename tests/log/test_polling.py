@@ -3,7 +3,7 @@
 import asyncio
 from random import Random
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.protocol.index import Configure
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning

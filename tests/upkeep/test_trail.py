@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.names import TRAIL
 from bucketlog.replica.trail import Stretch, extend_trail, is_on_trail

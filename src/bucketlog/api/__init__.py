@@ -1,1 +1,1 @@
-"""The public Python API. Each file has one feature's async methods, and the blocking ones that wrap them."""
+"""The public Python API. Each operation is written once, async; the blocking form runs it on a background thread."""

@@ -1,50 +1,85 @@
-"""An open checkout, in its async and its blocking form."""
+"""An open checkout, and every operation on it. Code that few programs need is imported on first use."""
+
+from __future__ import annotations
 
 import asyncio
+import math
+import os
+import threading
 import weakref
-from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from functools import partial
-from typing import Any, Self
+from pathlib import Path
+from typing import IO, TYPE_CHECKING, Any, Self
 
-from bucketlog.api.base import LoopThread
-from bucketlog.api.history import AsyncHistory, History
-from bucketlog.api.jobs import AsyncJobs, Jobs
-from bucketlog.api.leases import AsyncLeases, Leases
-from bucketlog.api.reads import AsyncReads, Reads
-from bucketlog.api.schedules import AsyncSchedules, Schedules
-from bucketlog.api.status import AsyncHealth, Health
-from bucketlog.api.transfer import AsyncTransfer, Transfer
-from bucketlog.api.upkeep import AsyncUpkeep, Upkeep
-from bucketlog.api.writes import AsyncWrites, Writes
-from bucketlog.checkout import Checkout
+from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.leases import AsyncLease, open_grants, wait_s
+from bucketlog.api.results import (
+    BucketStatus,
+    Exported,
+    Imported,
+    LeaseInfo,
+    Position,
+    Record,
+    Saved,
+    Status,
+    SyncState,
+)
+from bucketlog.api.schedules import AsyncScheduleBook
+from bucketlog.api.streams import AsyncLog, AsyncPositions, AsyncStream, AsyncWatch
+from bucketlog.api.views import PendingRead, PendingScan, View, read_record
+from bucketlog.api.writes import AsyncWrites
+from bucketlog.checkout import Checkout, kept_copies, naming_writes
+from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
+from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
+from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
+from bucketlog.progress import Progress
+from bucketlog.protocol.documents import (
+    decode_value,
+    encode_key,
+    is_number,
+    key_range,
+    require_commit_number,
+    require_limit,
+    require_message,
+)
+from bucketlog.protocol.head import Head
+from bucketlog.snapshots.reports import Collection, Snapshot, Verification
+from bucketlog.tasks import retrieve_failure, run_all, stop
+
+if TYPE_CHECKING:
+    from bucketlog.jobs.control import WorkControl
+    from bucketlog.jobs.definitions import JobDefinition, JobFunction
+    from bucketlog.jobs.model import WorkEvent, WorkReport
+    from bucketlog.leases import holder
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 
 
-class AsyncDatabase(
-    AsyncJobs,
-    AsyncSchedules,
-    AsyncLeases,
-    AsyncReads,
-    AsyncWrites,
-    AsyncHistory,
-    AsyncTransfer,
-    AsyncUpkeep,
-    AsyncHealth,
-):
-    """Use it from the event loop that opened it."""
+class AsyncDatabase(AsyncWrites):
+    """An open checkout. `None`, `False` and empty results are confirmed answers: a failed read raises.
 
-    def __init__(self, checkout: Checkout, max_staleness: float | None) -> None:
+    Use it from the event loop that opened it.
+    """
+
+    def __init__(self, checkout: Checkout, max_staleness: float | None, follow: bool) -> None:
         super().__init__(checkout, max_staleness)
-        self._stop_watching = _when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
+        self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
+        self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
+        if follow:
+            checkout.follow()
+        self._unasked_upkeep = checkout.in_background(_keep_up_the_store(checkout)) if follow else None
 
     async def close(self) -> None:
+        """Stop following the log. It may first do overdue upkeep, or serve other writers, for a few seconds."""
         if checkout := self._open_checkout:
             self._open_checkout = None
             self._stop_watching()
             try:
-                await self._finish_upkeep(checkout)
+                if self._unasked_upkeep:  # a store may be used only by scripts too short for the background to help
+                    await stop(self._unasked_upkeep)
+                    await _keep_up_if_overdue(checkout)
             finally:
                 await _close(checkout)
 
@@ -54,26 +89,361 @@ class AsyncDatabase(
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    # Reading
 
-class Database(Jobs, Schedules, Leases, Reads, Writes, History, Transfer, Upkeep, Health):
-    """Any number of threads may share it."""
+    @property
+    def position(self) -> Position:
+        """Where the local copy is now, without asking the bucket."""
+        return Position.of(self._checkout.position)
 
-    _inner: AsyncDatabase
+    async def get(self, key: str) -> Record:
+        """The key's record. An absent key has version 0, and the value None."""
+        return await self._checkout.read(
+            partial(read_record, key=key, encoded_key=encode_key(key)), self._max_staleness
+        )
 
-    def __init__(self, inner: AsyncDatabase, thread: LoopThread) -> None:
-        super().__init__(inner, thread)
-        # Feeds and leases refer to the thread, and may outlive this object.
-        self._stop_watching = _when_dropped(thread, thread.loop, partial(_close_and_stop, inner))
+    def scan(
+        self,
+        prefix: str = "",
+        *,
+        start: str | None = None,
+        end: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> PendingScan:
+        """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit."""
+        return PendingScan(self, lambda view: view.scan(prefix, start=start, end=end, reverse=reverse, limit=limit))
 
-    def close(self) -> None:
-        self._thread.close(self._inner.close)
-        self._stop_watching()
+    def view(self) -> PendingRead[View]:
+        """One commit, however long you read."""
+        return PendingRead(self, lambda view: view)
 
-    def __enter__(self) -> Self:
-        return self
+    async def sync(self, to: int | None = None) -> Position:
+        """The position, confirmed now. With `to`, it waits up to the timeout for that commit."""
+        checkout = self._checkout
+        if to is not None:
+            require_commit_number(to, "commit to wait for")
+        position = await checkout.sync()
+        give_up_at = checkout.env.now() + checkout.timeout_s
+        while to is not None and position.commit < to:
+            if (remaining_s := give_up_at - checkout.env.now()) <= 0:
+                raise Unavailable(
+                    f"Commit {to} did not arrive within {checkout.timeout_s:g} s; this checkout is at commit "
+                    f"{position.commit}. Check the number, or wait longer with a larger timeout."
+                )
+            position = await checkout.wait_for_round(position.round, remaining_s)
+        return Position.of(position)
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def follow(self) -> AsyncStream[Position]:
+        """The position now, and then each time that the local copy shows a later commit."""
+        return AsyncPositions(self)
+
+    async def status(self, *, offline: bool = False) -> Status:
+        """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
+        checkout = self._checkout
+        state: SyncState = "offline"
+        bucket = problem = None
+        if not offline:
+            try:
+                state, bucket = "current", BucketStatus.of(await checkout.head())
+            except (Unavailable, Diverged) as error:
+                state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
+        held = await checkout.read(lambda view: view.status, None)
+        return Status(
+            commit=held.position.commit,
+            lineage=held.position.lineage.hex(),
+            digest=held.position.digest.hex(),
+            url=checkout.bucket.url,
+            path=str(checkout.folder.parent),
+            state=state,
+            problem=problem,
+            confirmed_age_s=None if held.confirmed_at is None else max(0, checkout.env.now() - held.confirmed_at),
+            changed_at=held.position.time,
+            disk_bytes=checkout.disk_bytes(),
+            bucket=bucket,
+            kept_copies=list(map(str, kept_copies(checkout.folder))),
+        )
+
+    @property
+    def is_combining(self) -> bool:
+        """Whether this process is landing other writers' proposals just now."""
+        return self._checkout.health.is_combining
+
+    # History
+
+    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> AsyncWatch:
+        """Each change to a key with the prefix, from now or after a commit, for ever or through a commit.
+
+        A rewind or recovery comes as a `LineageChanged`. Raises `HistoryGone` rather than skip a change.
+        """
+        from bucketlog.history.feed import Feed
+
+        checkout = self._checkout
+        start = partial(Feed, checkout, key_range(prefix), through=through)
+        if through is not None:
+            require_commit_number(through, "last commit")
+        if after is not None:
+            return AsyncWatch(self, start, require_commit_number(after, "commit to resume from"))
+        # The feed starts from this call, not from its first read.
+        with suppress(Corrupt):
+            if view := checkout.fresh_view(self._max_staleness):
+                return AsyncWatch(self, start, view.position)
+        syncing = asyncio.create_task(checkout.sync())
+        syncing.add_done_callback(retrieve_failure)
+        return AsyncWatch(self, start, syncing)
+
+    def log(
+        self,
+        prefix: str | None = None,
+        *,
+        key: str | None = None,
+        limit: int | None = None,
+        after: int | None = None,
+        oldest_first: bool = False,
+        system: bool = False,
+    ) -> AsyncLog:
+        """The commits that the bucket keeps, newest first; with a prefix or key, those that changed it.
+
+        `after` gives every commit after that one, oldest first. `system` adds those that touch only leases and jobs.
+        """
+        from bucketlog.history.commits import CommitLog
+
+        keys = key_range(prefix) if prefix else None
+        if key is not None:
+            if prefix:
+                raise InvalidInput("Give a key or a prefix, not both.")
+            keys = encode_key(key), encode_key(key) + b"\0"
+        require_limit(limit)
+        if after is not None:
+            require_commit_number(after, "commit")
+        is_forwards = after is not None or oldest_first
+        log = CommitLog(self._checkout, keys, system, after, is_forwards)
+        return AsyncLog(self, log.next_batch, limit)
+
+    async def get_at(self, key: str, commit: int) -> Record:
+        """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
+        from bucketlog.history.past import entry_at, lineage_at
+        from bucketlog.history.reading import replanning
+
+        checkout, encoded_key = self._checkout, encode_key(key)
+        require_commit_number(commit, "commit")
+
+        async def read(head: Head) -> Record:
+            value, version = await entry_at(checkout, head, encoded_key, commit) or (b"null", 0)
+            return Record(key, decode_value(value), version, commit, lineage_at(head, commit).hex())
+
+        return await replanning(checkout, read)
+
+    # Leases and jobs
+
+    @asynccontextmanager
+    async def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> AsyncIterator[AsyncLease]:
+        """Hold the lease for a block, fencing the process's writes. `wait` is in seconds; None waits for ever.
+
+        Entering raises unless the lease was acquired, and leaving raises `LeaseLost` if it was lost meanwhile.
+        """
+        checkout = self._checkout
+        lease = await self._acquire(name, ttl, wait)
+        try:
+            with fenced_by(checkout, lease):
+                yield AsyncLease(checkout, lease)
+        except BaseException:
+            await lease.abandon()
+            raise
+        await lease.finish()
+
+    def unfenced(self) -> AbstractContextManager[None]:
+        """A block whose writes to this store are no part of the work under any lease that this process holds.
+
+        It is a plain `with`, and covers this thread or task and the tasks that it starts.
+        """
+        return fenced_by(self._checkout, None)
+
+    async def leases(self) -> list[LeaseInfo]:
+        """The open grants at a current commit, in order of kind and name."""
+        return await open_grants(self._checkout)
+
+    async def run_locked(
+        self, name: str, command: Sequence[str], ttl: float = DEFAULT_TTL_S, wait: float | None = None
+    ) -> int:
+        """What `bucketlog lock` does. It handles signals, so its event loop must be on the main thread."""
+        from bucketlog.supervisor.locks import run_locked
+
+        return await run_locked(self._checkout, user_lease(name), command, ttl, wait_s(wait))
+
+    async def _acquire(self, name: str, ttl: float, wait: float | None) -> holder.HeldLease:
+        from bucketlog.leases.acquire import acquire
+
+        checkout = self._checkout
+        return await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
+
+    @property
+    def jobs(self) -> AsyncJobLedger:
+        """The ledger of jobs."""
+        return AsyncJobLedger(self)
+
+    @property
+    def schedules(self) -> AsyncScheduleBook:
+        """The schedules that the store holds."""
+        return AsyncScheduleBook(self)
+
+    async def work(
+        self,
+        functions: Mapping[str, JobFunction | JobDefinition] | None = None,
+        *,
+        concurrency: int = 1,
+        ttl: float = DEFAULT_TTL_S,
+        until_idle: bool = False,
+        queues: Iterable[str] | None = None,
+        config: str | os.PathLike[str] | None = None,
+        control: WorkControl | None = None,
+        on_event: Callable[[WorkEvent], object] | None = None,
+    ) -> WorkReport:
+        """Run the jobs that `functions` and `config`, or the workspace's bucketlog.toml, define.
+
+        It goes on until `control` ends it or, with `until_idle`, no job is running anywhere and none that it could do
+        is pending. Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
+        """
+        from bucketlog.jobs.work import work
+
+        return await work(
+            self._checkout,
+            functions or {},
+            async_in_threads=self._owns_loop,
+            concurrency=concurrency,
+            ttl=ttl,
+            until_idle=until_idle,
+            queues=queues,
+            config=config,
+            control=control,
+            on_event=on_event,
+        )
+
+    # Files and upkeep
+
+    async def import_file(
+        self,
+        file: str | os.PathLike[str] | IO[bytes],
+        format: str | None = None,
+        *,
+        key: str | None = None,
+        types: Mapping[str, str] | None = None,
+        prefix: str = "",
+        encoding: str | None = None,
+        quoting: str | None = None,
+        duplicates: str = "refuse",
+        message: str = "",
+        progress: Callable[[str, int, int], None] | None = None,
+    ) -> Imported:
+        """Put every record of a JSON Lines, CSV or TSV file, in one commit. Other records stay.
+
+        `key` names the column or field that holds the keys, and `prefix` goes before each. `types` makes columns
+        "int", "float", "number", "bool" or "json". `encoding` is UTF-8 unless given, and `quoting` may be "double" or
+        "none". A repeated key is refused, unless `duplicates` is "last", which keeps the last record of each.
+        `progress(step, done, total)` may be called on any thread; a total of 0 is unknown.
+        """
+        from bucketlog.transfer.importer import Importer
+        from bucketlog.transfer.options import Options, format_of
+
+        require_message(message)
+        format = format_of(file, key) if format is None else format
+        options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates)
+        importer = Importer(self._checkout, file, options, progress)
+        with naming_writes():  # it may be interrupted as it tidies up after its commit
+            reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
+        return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
+
+    async def export(self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "") -> Exported:
+        """Write the records of one commit as JSON Lines, in key order. A path is replaced only once they all are."""
+        from bucketlog.snapshots.folding import in_thread
+        from bucketlog.transfer.exporting import replacing, write_lines
+        from bucketlog.transfer.source import require_binary
+
+        checkout = self._checkout
+        try:
+            scan = await self.scan(prefix)
+        except Diverged:
+            if self._max_staleness is not None:
+                raise
+            # The bucket has lost a write that this copy is waiting for. Export is the way out, so it does not wait.
+            scan = View(checkout.view(), checkout.note_damage).scan(prefix)
+
+        def write(stop: threading.Event) -> int:
+            if isinstance(file, str | os.PathLike):
+                with replacing(Path(file), checkout.env) as stream:
+                    return write_lines(scan.raw_batches(), stream, stop)
+            require_binary(file, "write")
+            return write_lines(scan.raw_batches(), file, stop)
+
+        return Exported(scan.commit, scan.lineage, await in_thread(checkout, write))
+
+    async def snapshot(self, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
+        """Publish the current records, so that joins start from them. `full` uploads even unchanged parts."""
+        from bucketlog.maintenance.snapshots import take_snapshot
+
+        return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
+
+    async def gc(
+        self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
+    ) -> Collection:
+        """Delete what the log no longer needs.
+
+        It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
+        call gave `remember=True`. History begins at a snapshot, so more may be kept. A change of the setting is
+        announced by a commit.
+        """
+        from bucketlog.maintenance.collection import collect
+
+        if keep_history is None:
+            if remember:
+                raise InvalidInput("`remember` needs a `keep_history` to remember.")
+        elif not is_number(keep_history) or not 0 <= keep_history < math.inf:
+            raise InvalidInput(f"`keep_history` must be a number of seconds, 0 or more, not {keep_history!r}.")
+        return await collect(
+            self._checkout,
+            dry_run=dry_run,
+            history_s=keep_history,
+            remember=remember,
+            fences=ambient_fences(self._checkout),
+        )
+
+    async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
+        """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""
+        from bucketlog.snapshots.verification import verify_bucket, verify_checkout
+
+        return await (verify_bucket(self._checkout, progress) if bucket else verify_checkout(self._checkout))
+
+    async def rewind(self, to: int, *, message: str = "") -> Saved:
+        """Commit the records as they were at commit `to`, as a new lineage. Leases and jobs are not rewound.
+
+        Jobs that were submitted with the undone records are cancelled.
+        """
+        from bucketlog.jobs.rewinds import UndoneJobs
+        from bucketlog.resets.rewind import rewind
+
+        require_commit_number(to, "commit to rewind to")
+        require_message(message)
+        checkout = self._checkout
+        return Saved.of(
+            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
+        )
+
+    async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
+        """Do the merging, snapshot and collection that are due, and name those that were done.
+
+        A database that follows the log does this unasked. `only_if_overdue` is for a short-lived writer that may be
+        the store's only user: it nearly always makes no request, takes a few seconds at most, and only logs a failure.
+        """
+        if only_if_overdue:
+            return await _keep_up_if_overdue(self._checkout)
+        from bucketlog.maintenance.maintainer import keep_up
+
+        return list(map(str, await keep_up(self._checkout, eager=True, fences=ambient_fences(self._checkout))))
+
+
+def checkout_of(database: AsyncDatabase) -> Checkout:
+    """For the command and the lab. It is no method, so that it stays out of the users' API."""
+    return database._checkout
 
 
 async def _close(checkout: Checkout) -> None:
@@ -83,14 +453,7 @@ async def _close(checkout: Checkout) -> None:
         await checkout.bucket.close()
 
 
-async def _close_and_stop(database: AsyncDatabase) -> None:
-    try:
-        await database.close()
-    finally:
-        asyncio.get_running_loop().stop()
-
-
-def _when_dropped(
+def when_dropped(
     owner: object, loop: asyncio.AbstractEventLoop, close: Callable[[], Coroutine[Any, Any, None]]
 ) -> Callable[[], object]:
     """Or a database that nothing refers to would poll for ever. Gives the function that calls this off."""
@@ -106,3 +469,21 @@ def _when_dropped(
     finalizer = weakref.finalize(owner, dropped)
     finalizer.atexit = False
     return finalizer.detach
+
+
+async def _keep_up_the_store(checkout: Checkout) -> None:
+    await asyncio.sleep(checkout.env.tuning.upkeep_check_s)  # so that a short script never pays for the imports
+    from bucketlog.maintenance.census import Census
+    from bucketlog.maintenance.maintainer import Maintainer
+
+    await run_all([Maintainer(checkout).run(), Census(checkout).run()])
+
+
+async def _keep_up_if_overdue(checkout: Checkout) -> list[str]:
+    from bucketlog.maintenance.chores import is_overdue
+
+    if not is_overdue(checkout):
+        return []
+    from bucketlog.maintenance.parting import keep_up_briefly
+
+    return list(map(str, await keep_up_briefly(checkout)))

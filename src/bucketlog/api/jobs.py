@@ -1,36 +1,25 @@
-"""Submitting, inspecting and running jobs. The code behind them is loaded on first use."""
+"""Submitting and inspecting jobs. The code behind them is loaded on first use."""
 
 from __future__ import annotations
 
 import builtins
-import os
-from collections.abc import Callable, Iterable, Mapping
-from typing import TYPE_CHECKING, Any, TypedDict, Unpack
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
 
-from bucketlog.api.base import AsyncBase, BlockingBase, blocking
+from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
 
 if TYPE_CHECKING:
-    from bucketlog.jobs.control import WorkControl
-    from bucketlog.jobs.definitions import JobDefinition, JobFunction
     from bucketlog.jobs.manage import JobEdit
-    from bucketlog.jobs.model import Job, Submission, WorkEvent, WorkReport
-
-
-class WorkOptions(TypedDict, total=False):
-    concurrency: int  # jobs at once; 1
-    ttl: float  # of each job's lease; 30 s
-    until_idle: bool  # return once no job is running anywhere, and none that this runner could do is pending
-    queues: Iterable[str] | None  # to take work from; the queue "default"
-    config: str | os.PathLike[str] | None  # in place of the workspace's bucketlog.toml
-    control: WorkControl | None  # drains or stops it
-    on_event: Callable[[WorkEvent], object] | None  # as jobs start and end; on the loop for `aio`, else in a thread
+    from bucketlog.jobs.model import Job, Submission
 
 
 class AsyncJobLedger:
-    def __init__(self, database: AsyncBase) -> None:
+    """The store's jobs, which any checkout may submit, inspect or change."""
+
+    def __init__(self, database: AsyncWrites) -> None:
         self._database = database
 
     async def submit(
@@ -144,45 +133,3 @@ class AsyncJobLedger:
 
 def _is_stopping(job: Job) -> bool:
     return any(attempt.outcome == "running" for attempt in job.attempts)
-
-
-class AsyncJobs(AsyncBase):
-    @property
-    def jobs(self) -> AsyncJobLedger:
-        return AsyncJobLedger(self)
-
-    async def work(
-        self, functions: Mapping[str, JobFunction | JobDefinition] | None = None, **options: Unpack[WorkOptions]
-    ) -> WorkReport:
-        """Run the jobs that `functions` and the workspace's bucketlog.toml define.
-
-        Async functions run on this event loop, and plain ones each in a thread.
-        """
-        from bucketlog.jobs.work import work
-
-        return await work(self._checkout, functions or {}, async_in_threads=False, **options)
-
-
-class JobLedger(BlockingBase):
-    submit = blocking(AsyncJobLedger.submit)
-    list = blocking(AsyncJobLedger.list)
-    show = blocking(AsyncJobLedger.show)
-    wait = blocking(AsyncJobLedger.wait)
-    cancel = blocking(AsyncJobLedger.cancel)
-    retry = blocking(AsyncJobLedger.retry)
-
-
-class Jobs(BlockingBase):
-    _inner: AsyncJobs
-
-    @property
-    def jobs(self) -> JobLedger:
-        return JobLedger(self._inner.jobs, self._thread)
-
-    def work(
-        self, functions: Mapping[str, JobFunction | JobDefinition] | None = None, **options: Unpack[WorkOptions]
-    ) -> WorkReport:
-        """Run the jobs that `functions` and the workspace's bucketlog.toml define, each function in a thread."""
-        from bucketlog.jobs.work import work
-
-        return self._thread.run(work(self._inner._checkout, functions or {}, async_in_threads=True, **options))

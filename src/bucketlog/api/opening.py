@@ -1,44 +1,47 @@
-"""Creating, joining and opening checkouts."""
+"""Creating, joining, opening and recovering checkouts: the calls that need no open database."""
 
 import math
 import os
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
 from contextlib import asynccontextmanager, closing
 from functools import wraps
 from pathlib import Path
-from typing import Any, ParamSpec, TypedDict, TypeVar, Unpack
+from typing import Any, ParamSpec, TypeVar
 
-from bucketlog.api.base import LoopThread
-from bucketlog.api.database import AsyncDatabase, Database
-from bucketlog.api.reads import Pending
+from bucketlog.api.blocking import Database
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Position
+from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
+from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
 from bucketlog.progress import Progress
-from bucketlog.protocol.documents import is_number
+from bucketlog.protocol.documents import is_number, require_message
+from bucketlog.snapshots.reports import Recovery
 
 T = TypeVar("T")
 P = ParamSpec("P")
 Location = str | os.PathLike[str]
 
 
-class ConnectionOptions(TypedDict, total=False):
-    timeout: float  # seconds that a call may wait for the bucket
-    environment: Environment  # clocks and randomness, for simulations
-    bucket: Bucket  # in place of S3, for simulations
-
-
-async def init_async(url: str, path: Location = ".", **connection: Unpack[ConnectionOptions]) -> Position:
+async def init_async(
+    url: str,
+    path: Location = ".",
+    *,
+    timeout: float = DEFAULT_TIMEOUT_S,
+    environment: Environment | None = None,
+    bucket: Bucket | None = None,
+) -> Position:
     """Create a store, and make `path` a checkout of it."""
     from bucketlog.checkout.join import create_store, join_store
 
     shadow_outer_checkout(folder := _folder(path))
-    async with _connected(url, connection) as client:
+    async with _connected(_client(url, timeout, environment, bucket)) as client:
         await create_store(client, folder)
         try:
             return Position.of(await join_store(client, folder))
@@ -56,7 +59,9 @@ async def join_async(
     set_aside: bool = False,
     progress: Progress | None = None,
     limit_download: float | None = None,
-    **connection: Unpack[ConnectionOptions],
+    timeout: float = DEFAULT_TIMEOUT_S,
+    environment: Environment | None = None,
+    bucket: Bucket | None = None,
 ) -> Position:
     """Make `path` a current checkout of the store. Run again, it resumes.
 
@@ -68,12 +73,20 @@ async def join_async(
     shadow_outer_checkout(folder := _folder(path))
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
-    async with _connected(url, connection) as client:
+    async with _connected(_client(url, timeout, environment, bucket)) as client:
         joining = join_store(client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
         return Position.of(await joining)
 
 
-class Opening(Pending[AsyncDatabase]):
+class Opening:
+    """A database to `await`, or to enter with `async with`."""
+
+    def __init__(self, start: Callable[[], Awaitable[AsyncDatabase]]) -> None:
+        self._start = start
+
+    def __await__(self) -> Generator[Any, None, AsyncDatabase]:
+        return self._start().__await__()
+
     async def __aenter__(self) -> AsyncDatabase:
         self._database = await self
         return self._database
@@ -88,13 +101,16 @@ def open_async(
     *,
     follow: bool = True,
     poll_interval: float = 1.0,
-    **connection: Unpack[ConnectionOptions],
+    timeout: float = DEFAULT_TIMEOUT_S,
+    environment: Environment | None = None,
+    bucket: Bucket | None = None,
 ) -> Opening:
     """Open the checkout in or above `path`, and follow the log until it is closed, or nothing refers to it.
 
     Reads are local while the bucket has confirmed the copy within `max_staleness` seconds, and otherwise catch up
     first or raise. 0 makes every read current, and None allows offline reads. With `follow=False` it makes no request
     unasked: no polling and no upkeep. A large or throttled fleet stretches `poll_interval`, which is in seconds.
+    `timeout` is the seconds that a call may wait for the bucket. `environment` and `bucket` are for simulations.
     """
 
     async def start() -> AsyncDatabase:
@@ -102,20 +118,35 @@ def open_async(
             require_positive(max_staleness, "max_staleness")
         require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(path)
-        client = _client(membership.url, connection)
+        client = _client(membership.url, timeout, environment, bucket)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
-        database = AsyncDatabase(checkout, max_staleness)
-        if follow:
-            checkout.follow()
-            database._start_upkeep()
-        return database
+        return AsyncDatabase(checkout, max_staleness, follow)
 
     return Opening(start)
 
 
-def run_once(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
-    """The blocking form of an async function."""
+async def recover_async(
+    path: Location = ".",
+    *,
+    dry_run: bool = False,
+    message: str = "",
+    timeout: float = DEFAULT_TIMEOUT_S,
+    environment: Environment | None = None,
+    bucket: Bucket | None = None,
+) -> Recovery:
+    """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 
+    Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy.
+    """
+    from bucketlog.resets.recovery import recover
+
+    require_message(message)
+    async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
+        checkout = checkout_of(db)
+        return await recover(checkout, message, dry_run, ambient_fences(checkout))
+
+
+def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     @wraps(function)
     def call(*args: P.args, **kwargs: P.kwargs) -> T:
         with closing(LoopThread()) as thread:
@@ -125,35 +156,24 @@ def run_once(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     return call
 
 
-init = run_once(init_async)
-join = run_once(join_async)
+def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
+    @wraps(function)
+    def open(*args: P.args, **kwargs: P.kwargs) -> Database:
+        opening, thread = function(*args, **kwargs), LoopThread()
+        try:
+            return Database(thread.run(opening), thread)
+        except BaseException:
+            thread.close()
+            raise
+
+    open.__name__ = open.__qualname__ = "open"
+    return open
 
 
-def open(
-    path: Location = ".",
-    max_staleness: float | None = 5.0,
-    *,
-    follow: bool = True,
-    poll_interval: float = 1.0,
-    **connection: Unpack[ConnectionOptions],
-) -> Database:
-    """The blocking form of `bucketlog.aio.open`."""
-    opening = open_async(path, max_staleness, follow=follow, poll_interval=poll_interval, **connection)
-    thread = LoopThread()
-    try:
-        return Database(thread.run(opening), thread)
-    except BaseException:
-        thread.close()
-        raise
-
-
-@asynccontextmanager
-async def _connected(url: str, connection: ConnectionOptions) -> AsyncIterator[BucketClient]:
-    client = _client(url, connection)
-    try:
-        yield client
-    finally:
-        await client.bucket.close()
+init = _blocking(init_async)
+join = _blocking(join_async)
+recover = _blocking(recover_async)
+open = _blocking_open(open_async)
 
 
 def require_positive(number: object, name: str) -> None:
@@ -161,13 +181,19 @@ def require_positive(number: object, name: str) -> None:
         raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
 
 
-def _client(url: str, connection: ConnectionOptions) -> BucketClient:
-    for name in connection.keys() - ConnectionOptions.__optional_keys__:
-        raise TypeError(f"unexpected keyword argument {name!r}")
-    require_positive(timeout := connection.get("timeout", DEFAULT_TIMEOUT_S), "timeout")
-    env = connection.get("environment") or Environment()
+@asynccontextmanager
+async def _connected(client: BucketClient) -> AsyncIterator[BucketClient]:
+    try:
+        yield client
+    finally:
+        await client.bucket.close()
+
+
+def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | None) -> BucketClient:
+    require_positive(timeout, "timeout")
+    env = env or Environment()
     env.author()  # a bad one is refused before anything is written
-    return BucketClient(connection.get("bucket") or S3Bucket(url, env), env, timeout)
+    return BucketClient(bucket or S3Bucket(url, env), env, timeout)
 
 
 def _folder(path: Location) -> Path:

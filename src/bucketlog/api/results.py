@@ -1,12 +1,15 @@
 """What reads and writes return."""
 
 from collections.abc import Generator
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from msgspec import Struct
 
 from bucketlog.protocol import position as log_position
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.head import Head
+
+SyncState = Literal["current", "offline", "unreachable", "diverged"]
 
 
 class Record(Struct, frozen=True, gc=False):
@@ -20,6 +23,7 @@ class Record(Struct, frozen=True, gc=False):
 
     @property
     def exists(self) -> bool:
+        """False if no record had the key."""
         return self.version != 0
 
     def __await__(self) -> Generator[None, None, Self]:
@@ -29,6 +33,8 @@ class Record(Struct, frozen=True, gc=False):
 
 
 class Saved(Struct, frozen=True):
+    """A write that is in the bucket."""
+
     commit: int
     lineage: str
 
@@ -47,6 +53,8 @@ class Transacted(Struct, frozen=True):
 
 
 class Position(Struct, frozen=True):
+    """A place in the log."""
+
     commit: int
     lineage: str
     digest: str  # of every record here, leases and jobs included
@@ -66,3 +74,77 @@ class Outcome(Struct, frozen=True):
 
     def __bool__(self) -> bool:
         return self.saved
+
+
+class Imported(Struct, frozen=True):
+    """What an import wrote."""
+
+    commit: int  # a file with no record makes no commit, and gives the current one
+    lineage: str
+    records: int  # written
+    duplicates: int = 0  # left out, since a later one in the file had the same key
+
+
+class Exported(Struct, frozen=True):
+    """What an export read."""
+
+    commit: int
+    lineage: str
+    records: int
+
+
+class LeaseInfo(Struct, frozen=True):
+    """An open grant."""
+
+    name: str  # for a job, its id
+    kind: str  # "lock", "job" or "upkeep"
+    generation: int
+    holder: str
+    pid: int
+    ttl: float
+    granted_at: float  # Unix seconds, by the bucket's clock
+    state: Literal["held", "abandoned"]  # abandoned once this checkout has seen no renewal for the TTL
+
+
+class BucketStatus(Struct, frozen=True):
+    """What `head` says of the store."""
+
+    snapshot_commit: int  # of the newest snapshot
+    snapshot_bytes: int
+    log_bytes: int  # after that snapshot
+    oldest_commit: int  # that `get_at` and `rewind` can reach
+    combining: bool  # whether writers post to a combiner, rather than each replace `head`
+    writers: int  # that the combiner has heard from lately
+    poll_s: float  # how often an awake checkout asks for news
+    history_s: float  # how much history the store keeps
+
+    @classmethod
+    def of(cls, head: Head) -> "BucketStatus":
+        index, newest = head.index, head.index.snapshots[-1]
+        return cls(
+            snapshot_commit=newest.commit,
+            snapshot_bytes=newest.size,
+            log_bytes=head.replay_bytes(),
+            oldest_commit=index.snapshots[0].commit,
+            combining=bool(head.combining.combiner),
+            writers=head.combining.crowd,
+            poll_s=index.poll_s,
+            history_s=index.history_s,
+        )
+
+
+class Status(Struct, frozen=True):
+    """A checkout's position and health."""
+
+    commit: int
+    lineage: str
+    digest: str
+    url: str
+    path: str
+    state: SyncState
+    problem: str | None  # why it is unreachable or diverged
+    confirmed_age_s: float | None  # since the bucket last confirmed the copy; None after a reboot or divergence
+    changed_at: float  # Unix seconds, by the bucket's clock
+    disk_bytes: int
+    bucket: BucketStatus | None  # None unless the state is "current"
+    kept_copies: list[str]  # of earlier states that were too old to compare with the log

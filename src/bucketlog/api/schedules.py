@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from bucketlog.api.base import AsyncBase, BlockingBase, blocking
+from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 class AsyncScheduleBook:
     """Each job name has at most one schedule, which every runner follows."""
 
-    def __init__(self, database: AsyncBase) -> None:
+    def __init__(self, database: AsyncWrites) -> None:
         self._database = database
 
     async def list(self) -> builtins.list[Schedule]:
@@ -71,26 +71,3 @@ class AsyncScheduleBook:
         message = f"resume schedule {require_label(name, 'job name')}"
         changes = await change(self._database._checkout, lambda plan: plan.resuming(name), message, dry_run)
         return next(iter(changes), None)
-
-
-class AsyncSchedules(AsyncBase):
-    @property
-    def schedules(self) -> AsyncScheduleBook:
-        return AsyncScheduleBook(self)
-
-
-class ScheduleBook(BlockingBase):
-    """Each job name has at most one schedule, which every runner follows."""
-
-    list = blocking(AsyncScheduleBook.list)
-    apply = blocking(AsyncScheduleBook.apply)
-    pause = blocking(AsyncScheduleBook.pause)
-    resume = blocking(AsyncScheduleBook.resume)
-
-
-class Schedules(BlockingBase):
-    _inner: AsyncSchedules
-
-    @property
-    def schedules(self) -> ScheduleBook:
-        return ScheduleBook(self._inner.schedules, self._thread)

@@ -4,20 +4,25 @@ A generator would not do. It ends for good at any exception, and then looks as i
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterator
-from functools import wraps
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from asyncio import Task
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
-from bucketlog.api.base import AsyncBase, BlockingBase, LoopThread
+from bucketlog.api.results import Position
+from bucketlog.history.events import Commit, Event
+from bucketlog.protocol.position import Position as LogPosition
+
+if TYPE_CHECKING:
+    from bucketlog.api.writes import AsyncWrites
+    from bucketlog.history.feed import Feed
 
 T = TypeVar("T")
-P = ParamSpec("P")
 
 
 class AsyncStream(AsyncIterator[T]):
     """Hands out batches one item at a time."""
 
-    def __init__(self, database: AsyncBase) -> None:
+    def __init__(self, database: "AsyncWrites") -> None:
         self._database = database  # which closes once nothing refers to it
         self._left: list[T] = []  # last first
         self._is_closed = False
@@ -29,6 +34,7 @@ class AsyncStream(AsyncIterator[T]):
         return self._take()
 
     async def aclose(self) -> None:
+        """End it early."""
         self._is_closed, self._left = True, []
 
     async def _next_batch(self) -> list[T] | None:
@@ -49,29 +55,96 @@ class AsyncStream(AsyncIterator[T]):
         return item
 
 
-class Stream(Iterator[T]):
-    """The blocking form. A batch waits in the async one, so none is ever on its way between threads."""
+class AsyncWatch(AsyncStream[Event]):
+    """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
 
-    def __init__(self, inner: AsyncStream[T], thread: LoopThread) -> None:
-        self._inner = inner
-        self._thread = thread
+    def __init__(
+        self,
+        database: "AsyncWrites",
+        start: Callable[[int | LogPosition], "Feed"],
+        after: "int | LogPosition | Task[LogPosition]",
+    ) -> None:
+        super().__init__(database)
+        self.commit: int | None = None
+        self._complete_through = 0  # once the batch has been handed out
+        self._start = start
+        self._after = after
+        self._feed: Feed | None = None
 
-    def __next__(self) -> T:
-        if not self._inner._left and not self._thread.run(self._inner._fill()):
-            raise StopIteration
-        return self._inner._take()
+    def __await__(self) -> Generator[Any, None, Self]:
+        yield from self._started().__await__()
+        return self
 
-    def close(self) -> None:
-        self._thread.run(self._inner.aclose())
+    async def aclose(self) -> None:
+        await super().aclose()
+        if self._feed:
+            await self._feed.close()
+
+    async def _started(self) -> "Feed":
+        if self._feed is None:
+            after = await asyncio.shield(self._after) if isinstance(self._after, Task) else self._after
+            self._feed, self.commit = self._start(after), after.commit if isinstance(after, LogPosition) else after
+        return self._feed
+
+    async def _next_batch(self) -> list[Event] | None:
+        if (batch := await (await self._started()).next_batch()) is None:
+            return None
+        events, self._complete_through = batch
+        if not events:
+            self.commit = self._complete_through
+        return events
+
+    def _take(self) -> Event:
+        event = super()._take()
+        if not self._left:
+            self.commit = self._complete_through
+        elif self._left[-1].commit != event.commit:
+            self.commit = event.commit
+        return event
 
 
-def blocking_stream(
-    method: Callable[Concatenate[Any, P], AsyncStream[T]],
-) -> Callable[Concatenate[BlockingBase, P], Stream[T]]:
-    """The blocking form of a method that gives a stream."""
+class AsyncLog(AsyncStream[Commit]):
+    """Read it with `async for`, or `await` it for a list."""
 
-    @wraps(method)
-    def call(self: BlockingBase, /, *args: P.args, **kwargs: P.kwargs) -> Stream[T]:
-        return Stream(method(self._inner, *args, **kwargs), self._thread)
+    def __init__(
+        self, database: "AsyncWrites", next_batch: Callable[[], Awaitable[list[Commit] | None]], limit: int | None
+    ) -> None:
+        super().__init__(database)
+        self._read = next_batch
+        self._limit = limit
 
-    return call
+    def __await__(self) -> Generator[Any, None, list[Commit]]:
+        async def listed() -> list[Commit]:
+            commits = list[Commit]()
+            try:
+                async for commit in self:
+                    commits.append(commit)
+            except BaseException:
+                self._left += commits[::-1]
+                raise
+            return commits
+
+        return listed().__await__()
+
+    async def _next_batch(self) -> list[Commit] | None:
+        if self._limit == 0 or (commits := await self._read()) is None:
+            return None
+        if self._limit is not None:
+            commits = commits[: self._limit]
+            self._limit -= len(commits)
+        return commits
+
+
+class AsyncPositions(AsyncStream[Position]):
+    """The position, each time that the local copy shows a later commit."""
+
+    _shown: int | None = None
+
+    async def _next_batch(self) -> list[Position]:
+        checkout = self._database._checkout
+        max_staleness = self._database._max_staleness if self._shown is None else None
+        position = await checkout.read(lambda view: view.position, max_staleness)
+        while position.commit == self._shown:
+            position = await checkout.wait_for_round(position.round)
+        self._shown = position.commit
+        return [Position.of(position)]

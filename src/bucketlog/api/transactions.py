@@ -65,9 +65,11 @@ class Transaction:
         return islice((records[key] for key in sorted(records, reverse=reverse) if records[key].exists), limit)
 
     def put(self, key: str, value: object) -> None:
+        """Write a record when the transaction commits."""
         self._writes[encode_key(key)] = encode_value(value, key)
 
     def delete(self, key: str) -> None:
+        """Delete a record, if there is one, when the transaction commits."""
         self._writes[encode_key(key)] = None
 
     def add(self, key: str, amount: float | Decimal) -> None:
@@ -78,11 +80,24 @@ class Transaction:
             raise Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
         self._writes[encode_key(key)] = total
 
-    def submit(self, name: str, id: str | None = None, args: Any = None, **options: Any) -> str:
+    def submit(
+        self,
+        name: str,
+        id: str | None = None,
+        args: Any = None,
+        *,
+        queue: str | None = None,
+        priority: int | None = None,
+        delay: float = 0,
+    ) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""
         from bucketlog.jobs.submit import add_submission
 
-        return add_submission(self._checkout, self._jobs, {"name": name, "id": id, "args": args, **options})
+        return add_submission(
+            self._checkout,
+            self._jobs,
+            {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay},
+        )
 
     def _own_record(self, key: bytes) -> Record:
         if (value := self._writes[key]) is None:

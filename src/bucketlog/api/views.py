@@ -1,16 +1,19 @@
 """The records at one commit."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
 from functools import partial
 from itertools import chain, repeat
-from typing import Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
 from bucketlog.api.results import Record
 from bucketlog.checkout import LocalView
 from bucketlog.errors import Corrupt, Error, without_advice
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
+
+if TYPE_CHECKING:
+    from bucketlog.api.writes import AsyncWrites
 
 T = TypeVar("T")
 
@@ -53,9 +56,11 @@ class Scan:
         raise StopAsyncIteration
 
     def keys(self) -> Iterator[str]:
+        """The keys alone."""
         return _all_of(map(bytes.decode, keys) for keys, _, _ in self._batches)
 
     def count(self) -> int:
+        """How many records there are, without decoding them."""
         return sum(len(keys) for keys, _, _ in self._batches)
 
     def raw_batches(self) -> Iterator[Columns]:
@@ -95,6 +100,7 @@ class View:
         self._note_damage = note_damage
 
     def get(self, key: str) -> Record:
+        """The key's record. An absent key has version 0."""
         try:
             return read_record(self._view, key, encode_key(key))
         except Corrupt as error:
@@ -138,3 +144,31 @@ class View:
 
     def __exit__(self, *_: object) -> None:
         """The files that only this view needs are freed with its last reference."""
+
+
+class PendingRead(Generic[T]):
+    """A read of one commit, to `await` or to enter with `async with`."""
+
+    def __init__(self, database: "AsyncWrites", reader: Callable[[View], T]) -> None:
+        self._database = database
+        self._reader = reader
+
+    def _read(self, view: LocalView) -> T:
+        return self._reader(View(view, self._database._checkout.note_damage))
+
+    def __await__(self) -> Generator[Any, None, T]:
+        return self._database._checkout.read(self._read, self._database._max_staleness).__await__()
+
+    async def __aenter__(self) -> T:
+        return await self
+
+    async def __aexit__(self, *_: object) -> None:
+        pass
+
+
+class PendingScan(PendingRead[Scan]):
+    """Read it with `async for`, or `await` it for a `Scan`."""
+
+    async def __aiter__(self) -> AsyncIterator[Record]:
+        async for record in await self:
+            yield record

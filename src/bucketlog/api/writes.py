@@ -1,15 +1,13 @@
-"""Commits and transactions."""
+"""The writes, which a database and a lease both offer."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
-from bucketlog.api.base import AsyncBase, BlockingBase, blocking, call_plainly
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
-from bucketlog.checkout import Fence
-from bucketlog.errors import InvalidInput
+from bucketlog.checkout import CLOSED, Checkout, Fence
+from bucketlog.errors import Error, InvalidInput
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.frames import Verdict
@@ -19,16 +17,30 @@ if TYPE_CHECKING:
     from bucketlog.jobs.model import Submission
 
 
-class AsyncWrites(AsyncBase):
+class AsyncWrites:
+    """Each write returns once it is saved in the bucket, and otherwise raises."""
+
+    def __init__(self, checkout: Checkout, max_staleness: float | None) -> None:
+        self._open_checkout: Checkout | None = checkout
+        self._max_staleness = max_staleness
+
+    @property
+    def _checkout(self) -> Checkout:
+        if self._open_checkout is None:
+            raise Error(CLOSED)
+        return self._open_checkout
+
     async def put(
         self, key: str, value: object, *, if_version: int | None = None, if_absent: bool = False, message: str = ""
     ) -> Saved:
+        """Write one record. Raises `Conflict` unless it has `if_version` or, with `if_absent`, does not exist."""
         if if_absent and if_version is not None:
             raise InvalidInput("Give `if_version` or `if_absent`, not both.")
         expect = _expect(key, 0 if if_absent else if_version)
         return await self.commit(put={key: value}, expect=expect, message=message)
 
     async def delete(self, key: str, *, if_version: int | None = None, message: str = "") -> Saved:
+        """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
         return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
 
     async def commit(
@@ -68,24 +80,6 @@ class AsyncWrites(AsyncBase):
 
     async def _save(self, request: Request) -> Saved:
         return Saved.of(await self._checkout.commit(request, self._fences()))
-
-
-class Writes(BlockingBase):
-    _inner: AsyncWrites
-
-    put = blocking(AsyncWrites.put)
-    delete = blocking(AsyncWrites.delete)
-    commit = blocking(AsyncWrites.commit)
-    outcome = blocking(AsyncWrites.outcome)
-
-    def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
-        """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
-
-        It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
-        """
-        return self._thread.run_calling_back(
-            partial(self._inner.transact, message=message), partial(call_plainly, function)
-        )
 
 
 def _expect(key: str, version: int | None) -> dict[str, int] | None:

@@ -6,10 +6,8 @@ from collections import deque
 
 from msgspec import Struct
 
-from bucketlog.api.base import checkout_of
-from bucketlog.api.database import AsyncDatabase
-from bucketlog.api.leases import LeaseInfo
-from bucketlog.api.status import Status
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.results import LeaseInfo, Status
 from bucketlog.checkout import LocalView
 from bucketlog.cli import gauges
 from bucketlog.errors import Error

@@ -5,8 +5,7 @@ from argparse import Namespace
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 
-from bucketlog.api.base import checkout_of
-from bucketlog.api.database import AsyncDatabase
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.cli import readers, text

@@ -3,7 +3,7 @@
 import asyncio
 from random import Random
 
-from bucketlog.api.recovery import recover_async
+from bucketlog.api.opening import recover_async
 from bucketlog.errors import NotRestored
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes

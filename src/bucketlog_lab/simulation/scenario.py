@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 from unittest import mock
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.errors import HistoryGone
 from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog.writer import pacing

@@ -4,9 +4,9 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import init_async, join_async
-from bucketlog.api.status import Status
+from bucketlog.api.results import Status
 from bucketlog.cli import text
 from bucketlog.cli.session import Session, optional
 from bucketlog.errors import Diverged, InvalidInput, Unavailable

@@ -1,6 +1,6 @@
 """`doctor`."""
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
 from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text

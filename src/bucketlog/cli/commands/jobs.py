@@ -5,8 +5,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.api.base import checkout_of
-from bucketlog.api.database import AsyncDatabase
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
 from bucketlog.cli.session import ABSENT, TIMED_OUT, Session

@@ -4,7 +4,7 @@ import asyncio
 import os
 from contextlib import suppress
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR

@@ -9,7 +9,7 @@ from typing import get_args
 
 from msgspec.structs import asdict
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Checkout
 from bucketlog.cli import logs, readers
 from bucketlog.cli.session import Session

@@ -5,7 +5,7 @@ import os
 from collections.abc import Sequence
 from contextlib import suppress
 
-from bucketlog.api.base import checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.cli import logs, screen, text
 from bucketlog.cli.activity import Activity, Picture
 from bucketlog.cli.console import STDOUT

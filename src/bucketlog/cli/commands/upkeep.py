@@ -2,9 +2,8 @@
 
 import os
 
-from bucketlog.api.base import checkout_of
-from bucketlog.api.database import AsyncDatabase
-from bucketlog.api.recovery import recover_async
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.opening import recover_async
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
 from bucketlog.cli.session import Session

@@ -1,4 +1,4 @@
-"""What every feature of the async and the blocking database builds on."""
+"""The thread on which blocking callers' async work runs."""
 
 import asyncio
 import inspect
@@ -6,36 +6,18 @@ import os
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
-from functools import partial, wraps
+from functools import partial
 from queue import Empty, SimpleQueue
-from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+from typing import Any, TypeVar, cast
 
-from bucketlog.checkout import CLOSED, Checkout, naming_writes
+from bucketlog.checkout import CLOSED, naming_writes
 from bucketlog.errors import Error
 
 A = TypeVar("A")
 T = TypeVar("T")
-P = ParamSpec("P")
 
 _STOPPING_WAIT_S = 10.0
 _SIGNAL_CHECK_S = 1.0
-
-
-class AsyncBase:
-    def __init__(self, checkout: Checkout, max_staleness: float | None) -> None:
-        self._open_checkout: Checkout | None = checkout
-        self._max_staleness = max_staleness
-
-    @property
-    def _checkout(self) -> Checkout:
-        if self._open_checkout is None:
-            raise Error(CLOSED)
-        return self._open_checkout
-
-
-def checkout_of(database: AsyncBase) -> Checkout:
-    """For the command and the lab. It is no method, so that it stays out of the users' API."""
-    return database._checkout
 
 
 class LoopThread:
@@ -191,21 +173,3 @@ async def _end_other_tasks() -> None:
         task.cancel()
     await asyncio.gather(*others, return_exceptions=True)
     await asyncio.get_running_loop().shutdown_asyncgens()
-
-
-class BlockingBase:
-    def __init__(self, inner: Any, thread: LoopThread) -> None:
-        self._inner = inner  # the async twin
-        self._thread = thread
-
-
-def blocking(
-    method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]],
-) -> Callable[Concatenate[BlockingBase, P], T]:
-    """The blocking form of an async method."""
-
-    @wraps(method)
-    def call(self: BlockingBase, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return self._thread.run(method(self._inner, *args, **kwargs))
-
-    return call

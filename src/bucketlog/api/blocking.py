@@ -1,0 +1,240 @@
+"""The blocking form of the API. Its calls take their signatures and docstrings from the async ones that they run."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial, wraps
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
+
+from bucketlog.api.database import AsyncDatabase, when_dropped
+from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.leases import AsyncLease, Held
+from bucketlog.api.results import Position, Record, Transacted
+from bucketlog.api.schedules import AsyncScheduleBook
+from bucketlog.api.streams import AsyncStream, AsyncWatch
+from bucketlog.api.thread import LoopThread, call_plainly
+from bucketlog.api.transactions import Transaction
+from bucketlog.api.views import PendingRead, read_record
+from bucketlog.api.writes import AsyncWrites
+from bucketlog.checkout import LocalView
+from bucketlog.history.events import Event
+from bucketlog.leases.fences import fenced_by
+from bucketlog.leases.grants import DEFAULT_TTL_S
+from bucketlog.protocol.documents import encode_key
+
+if TYPE_CHECKING:
+    from bucketlog.leases import holder
+
+T = TypeVar("T")
+P = ParamSpec("P")
+
+
+class _Blocking:
+    def __init__(self, inner: Any, thread: LoopThread) -> None:
+        self._inner = inner  # the async twin
+        self._thread = thread
+
+
+@overload
+def _blocking(method: Callable[Concatenate[Any, P], AsyncStream[T]]) -> Callable[Concatenate[Any, P], Stream[T]]: ...
+@overload
+def _blocking(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]: ...
+def _blocking(method: Callable[..., Any]) -> Callable[..., Any]:
+    @wraps(method)
+    def call(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+        work = getattr(self._inner, method.__name__)(*args, **kwargs)
+        if isinstance(work, AsyncStream):
+            return Stream(work, self._thread)
+        return self._read(work._read) if isinstance(work, PendingRead) else self._thread.run(work)
+
+    return call
+
+
+def _documented_as(twin: object) -> Callable[[T], T]:
+    def document(method: T) -> T:
+        method.__doc__ = twin.__doc__
+        return method
+
+    return document
+
+
+class Stream(_Blocking, Iterator[T]):
+    """A batch waits in the async stream, so none is ever on its way between threads."""
+
+    _inner: AsyncStream[T]
+
+    def __next__(self) -> T:
+        if not self._inner._left and not self._thread.run(self._inner._fill()):
+            raise StopIteration
+        return self._inner._take()
+
+    close = _blocking(AsyncStream.aclose)
+
+
+class Watch(Stream[Event]):
+    """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
+
+    _inner: AsyncWatch
+
+    @property
+    def commit(self) -> int | None:
+        """The last commit that has been wholly yielded."""
+        return self._inner.commit
+
+
+class Writes(_Blocking):
+    _inner: AsyncWrites
+
+    put = _blocking(AsyncWrites.put)
+    delete = _blocking(AsyncWrites.delete)
+    commit = _blocking(AsyncWrites.commit)
+    outcome = _blocking(AsyncWrites.outcome)
+
+    @_documented_as(AsyncWrites.transact)
+    def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
+        return self._thread.run_calling_back(
+            partial(self._inner.transact, message=message), partial(call_plainly, function)
+        )
+
+
+class Lease(Held, Writes):
+    """Its writes are saved only while the lease is held, whichever thread makes them."""
+
+    def __init__(self, inner: AsyncLease, thread: LoopThread) -> None:
+        super().__init__(inner, thread)
+        self._lease = inner._lease
+
+
+@_documented_as(AsyncJobLedger)
+class JobLedger(_Blocking):
+    submit = _blocking(AsyncJobLedger.submit)
+    list = _blocking(AsyncJobLedger.list)
+    show = _blocking(AsyncJobLedger.show)
+    wait = _blocking(AsyncJobLedger.wait)
+    cancel = _blocking(AsyncJobLedger.cancel)
+    retry = _blocking(AsyncJobLedger.retry)
+
+
+@_documented_as(AsyncScheduleBook)
+class ScheduleBook(_Blocking):
+    list = _blocking(AsyncScheduleBook.list)
+    apply = _blocking(AsyncScheduleBook.apply)
+    pause = _blocking(AsyncScheduleBook.pause)
+    resume = _blocking(AsyncScheduleBook.resume)
+
+
+class Database(Writes):
+    """An open checkout. `None`, `False` and empty results are confirmed answers: a failed read raises.
+
+    Any number of threads may share it.
+    """
+
+    _inner: AsyncDatabase
+
+    def __init__(self, inner: AsyncDatabase, thread: LoopThread) -> None:
+        super().__init__(inner, thread)
+        inner._owns_loop = True
+        # Feeds and leases refer to the thread, and may outlive this object.
+        self._stop_watching = when_dropped(thread, thread.loop, partial(_close_and_stop, inner))
+
+    scan = _blocking(AsyncDatabase.scan)
+    view = _blocking(AsyncDatabase.view)
+    follow = _blocking(AsyncDatabase.follow)
+    log = _blocking(AsyncDatabase.log)
+    sync = _blocking(AsyncDatabase.sync)
+    status = _blocking(AsyncDatabase.status)
+    get_at = _blocking(AsyncDatabase.get_at)
+    leases = _blocking(AsyncDatabase.leases)
+    work = _blocking(AsyncDatabase.work)
+    import_file = _blocking(AsyncDatabase.import_file)
+    export = _blocking(AsyncDatabase.export)
+    snapshot = _blocking(AsyncDatabase.snapshot)
+    gc = _blocking(AsyncDatabase.gc)
+    verify = _blocking(AsyncDatabase.verify)
+    rewind = _blocking(AsyncDatabase.rewind)
+    keep_up = _blocking(AsyncDatabase.keep_up)
+
+    @_documented_as(AsyncDatabase.close)
+    def close(self) -> None:
+        self._thread.close(self._inner.close)
+        self._stop_watching()
+
+    @property
+    @_documented_as(AsyncDatabase.position)
+    def position(self) -> Position:
+        self._thread.require_same_process()
+        return self._inner.position
+
+    @_documented_as(AsyncDatabase.get)
+    def get(self, key: str) -> Record:
+        encoded_key = encode_key(key)
+        return self._read(lambda view: read_record(view, key, encoded_key))
+
+    @_documented_as(AsyncDatabase.watch)
+    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> Watch:
+        async def start() -> AsyncWatch:
+            return await self._inner.watch(prefix, after, through=through)
+
+        return Watch(self._thread.run(start()), self._thread)
+
+    @contextmanager
+    @_documented_as(AsyncDatabase.lease)
+    def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> Iterator[Lease]:
+        checkout = self._inner._checkout
+        granted: list[holder.HeldLease] = []  # a signal may come between the grant and this thread's hearing of it
+
+        async def acquire() -> holder.HeldLease:
+            granted.append(lease := await self._inner._acquire(name, ttl, wait))
+            return lease
+
+        try:
+            lease = self._thread.run(acquire())
+            with fenced_by(checkout, lease):
+                yield Lease(AsyncLease(checkout, lease), self._thread)
+        except BaseException:
+            if granted and self._inner._open_checkout:
+                self._thread.run(granted[0].abandon())
+            raise
+        if not self._inner._open_checkout:
+            lease.check()
+        self._thread.run(lease.finish())
+
+    @_documented_as(AsyncDatabase.unfenced)
+    def unfenced(self) -> AbstractContextManager[None]:
+        return self._inner.unfenced()
+
+    @property
+    @_documented_as(AsyncDatabase.jobs)
+    def jobs(self) -> JobLedger:
+        return JobLedger(self._inner.jobs, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.schedules)
+    def schedules(self) -> ScheduleBook:
+        return ScheduleBook(self._inner.schedules, self._thread)
+
+    def _read(self, reader: Callable[[LocalView], T]) -> T:
+        """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""
+        self._thread.require_same_process()
+        checkout, max_staleness = self._inner._checkout, self._inner._max_staleness
+        if checkout.note_read():
+            self._thread.loop.call_soon_threadsafe(checkout.wake)
+        with checkout.noting_damage():
+            if view := checkout.fresh_view(max_staleness):
+                return reader(view)
+        return self._thread.run(checkout.read(reader, max_staleness))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+async def _close_and_stop(database: AsyncDatabase) -> None:
+    try:
+        await database.close()
+    finally:
+        asyncio.get_running_loop().stop()
