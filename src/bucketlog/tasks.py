@@ -1,4 +1,4 @@
-"""Small tools for tasks that wait on one another."""
+"""Small tools for tasks that wait on one another, or report how far they have come."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 _LANES = 8
+
+Progress = Callable[[int, int], None]  # bytes so far, and in all
 
 
 class Signal:
@@ -83,3 +85,7 @@ async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]]) -
             await work(item)
 
     await run_all([lane() for _ in range(_LANES)])
+
+
+def unreported(done_bytes: int, total_bytes: int) -> None:
+    """For a caller that gave no `Progress`."""

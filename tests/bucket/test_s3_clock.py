@@ -1,7 +1,7 @@
 import random
 from email.utils import formatdate
 
-from bucketlog.bucket.clock import BucketClock
+from bucketlog.bucket.timekeeping import BucketClock
 
 OFFSET_S = 1_800_000_000.437
 

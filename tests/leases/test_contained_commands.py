@@ -14,7 +14,7 @@ from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is
 from waiting import until
 
 import bucketlog
-from bucketlog import aio, errors, host
+from bucketlog import aio, environment, errors
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.tenure import Tenure
 from bucketlog.supervisor import commands
@@ -261,12 +261,12 @@ def boot_id_given(files, shared_memory, **environ):
     code = f"""
 import builtins, io, os
 os.path.ismount = lambda path: not path.endswith("disk")
-from bucketlog import host
+from bucketlog import environment
 def fake(path, *rest, real=open):
     text = {files!r}.get(path, "")
     return real("/hidden") if text is None else io.StringIO(text) if text else real(path, *rest)
-builtins.open, host._SHARED_MEMORY = fake, {str(shared_memory)!r}
-print(host.boot_id())"""
+builtins.open, environment._SHARED_MEMORY = fake, {str(shared_memory)!r}
+print(environment.boot_id())"""
     return subprocess.check_output([sys.executable, "-c", code], env=os.environ | environ, text=True).strip()
 
 
@@ -308,7 +308,7 @@ def test_a_hidden_boot_id_has_a_stand_in_that_no_other_boot_shares(tmp_path):
     (disk := tmp_path / "disk").mkdir()
     names = [boot_id_given(hidden, memory) for memory in (this_boot, this_boot, next_boot, disk, disk)]
     assert names[0] == names[1] and len(set(names)) == 4
-    assert boot_id_given(hidden, "/none", BUCKETLOG_BOOT=host.boot_name()) == host.boot_id()
+    assert boot_id_given(hidden, "/none", BUCKETLOG_BOOT=environment.boot_name()) == environment.boot_id()
 
 
 def test_macos_needs_no_sysctl_on_the_path(tmp_path, monkeypatch):
@@ -317,4 +317,4 @@ def test_macos_needs_no_sysctl_on_the_path(tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "platform", "darwin")
     answer = subprocess.CompletedProcess([], 0, "uuid\n")
     monkeypatch.setattr(subprocess, "run", lambda argv, env, **_: asked.extend(env["PATH"].split(":")) or answer)
-    assert host.boot_name.__wrapped__() == "uuid" and "/usr/sbin" in asked
+    assert environment.boot_name.__wrapped__() == "uuid" and "/usr/sbin" in asked

@@ -34,7 +34,6 @@ from bucketlog.checkout import Checkout, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
-from bucketlog.progress import Progress
 from bucketlog.protocol.documents import (
     decode_value,
     encode_key,
@@ -46,7 +45,7 @@ from bucketlog.protocol.documents import (
 )
 from bucketlog.protocol.head import Head
 from bucketlog.snapshots.reports import Collection, Snapshot, Verification
-from bucketlog.tasks import retrieve_failure, run_all, stop
+from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
 
 if TYPE_CHECKING:
     from bucketlog.jobs.control import WorkControl

@@ -20,9 +20,9 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
-from bucketlog.progress import Progress
 from bucketlog.protocol.documents import is_number, require_message
 from bucketlog.snapshots.reports import Recovery
+from bucketlog.tasks import Progress
 
 T = TypeVar("T")
 P = ParamSpec("P")

@@ -12,10 +12,9 @@ from contextlib import suppress
 
 import msgspec
 
-from bucketlog import host
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.settings import plain_profile_keys
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, with_python_path
 from bucketlog.errors import InvalidInput
 
 LOOKUP_TIMEOUT_S = 60.0
@@ -114,7 +113,7 @@ class CredentialSource:
             with suppress(InvalidInput):
                 return _LookupResult(Credentials(*keys))
         script = os.path.join(os.path.dirname(__file__), "credential_chain.py")
-        environ = host.with_python_path(self._environ)
+        environ = with_python_path(self._environ)
         try:
             with subprocess.Popen(
                 [sys.executable, "-P", script], env=environ, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE

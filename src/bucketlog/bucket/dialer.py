@@ -4,14 +4,17 @@ import asyncio
 import binascii
 import socket
 import ssl
+from collections.abc import Callable
 from functools import cache
+from typing import TypeVar
 from urllib.parse import unquote, urlsplit
 
-from bucketlog.bucket.connection import SCRATCH_BYTES, Connection
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.settings import Endpoint, Settings
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
+
+P = TypeVar("P", bound=asyncio.BaseProtocol)
 
 
 class Dialer:
@@ -19,37 +22,33 @@ class Dialer:
         self.endpoint = settings.endpoint(bucket)
         self._proxy_url = settings.proxy_for(self.endpoint)
         self._env = env
-        self._scratch = memoryview(bytearray(SCRATCH_BYTES))
         self._ca_bundle = settings.ca_bundle
         # Parsing the system's whole bundle takes 30 ms, while its folder is read one certificate at a time.
         self._ca_folder = ssl.get_default_verify_paths().capath if self.endpoint.tls and not self._ca_bundle else None
 
-    async def connect(self, timeout_s: float) -> Connection | Unknown:
+    async def connect(self, protocol: Callable[[], P], timeout_s: float) -> P | Unknown:
         origin = self.endpoint.origin + (" through HTTPS_PROXY" if self._proxy_url else "")
         ca_folder = self._ca_folder
         try:
             async with asyncio.timeout(timeout_s):
-                return await self._open(ca_folder, timeout_s)
+                return await self._open(protocol, ca_folder, timeout_s)
         except ssl.SSLCertVerificationError as error:
             if ca_folder is not None:
                 self._ca_folder = None
-                return await self.connect(timeout_s)
+                return await self.connect(protocol, timeout_s)
             detail = f"the certificate of {origin} is not trusted ({error.verify_message})"
             return Unknown(Hint.UNSENT, detail, code="BadCertificate")
         except (OSError, UnicodeError) as error:
             detail = f"cannot connect to {origin} ({str(error) or type(error).__name__})"
             return Unknown(Hint.UNSENT, detail, code="Unreachable")
 
-    async def _open(self, ca_folder: str | None, timeout_s: float) -> Connection:
+    async def _open(self, protocol: Callable[[], P], ca_folder: str | None, timeout_s: float) -> P:
         loop, endpoint, proxy_url = asyncio.get_running_loop(), self.endpoint, self._proxy_url
         tls = _tls_context(self._ca_bundle, ca_folder) if endpoint.tls else None
-        connection = Connection(self._env.now, self._scratch)
         if proxy_url is None:
-            await loop.create_connection(lambda: connection, endpoint.host, endpoint.port, ssl=tls)
-        else:
-            tunnel = await self._env.offload(lambda: _tunnel(proxy_url, endpoint, timeout_s))
-            await loop.create_connection(lambda: connection, sock=tunnel, ssl=tls, server_hostname=endpoint.host)
-        return connection
+            return (await loop.create_connection(protocol, endpoint.host, endpoint.port, ssl=tls))[1]
+        tunnel = await self._env.offload(lambda: _tunnel(proxy_url, endpoint, timeout_s))
+        return (await loop.create_connection(protocol, sock=tunnel, ssl=tls, server_hostname=endpoint.host))[1]
 
 
 @cache

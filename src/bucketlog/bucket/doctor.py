@@ -5,11 +5,10 @@ from collections.abc import AsyncIterator, Mapping
 
 from msgspec import Struct
 
+from bucketlog.bucket.client import Patience
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
-from bucketlog.bucket.replication import REPLICATED
-from bucketlog.bucket.replies import BAD_KEY_CODES, WRONG_REGION_CODES
-from bucketlog.bucket.retry import Patience
+from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.settings import parse_location
 from bucketlog.environment import Environment

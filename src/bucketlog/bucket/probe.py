@@ -6,9 +6,9 @@ Each body is unique, and only evidence convicts a server: a forbidden write conf
 import asyncio
 from typing import TypeVar
 
+from bucketlog.bucket.client import Patience
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
-from bucketlog.bucket.replication import REPLICATED
-from bucketlog.bucket.retry import Patience
+from bucketlog.bucket.replies import REPLICATED
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
 

@@ -13,13 +13,11 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from bucketlog.bucket import replies
-from bucketlog.bucket.clock import BucketClock
-from bucketlog.bucket.connection import Reply
 from bucketlog.bucket.credentials import Credentials, CredentialSource
 from bucketlog.bucket.dialer import Dialer
+from bucketlog.bucket.http import Pool, Reply
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
-from bucketlog.bucket.pool import Pool
-from bucketlog.bucket.replication import ReplicationGuard
+from bucketlog.bucket.replies import ReplicationGuard
 from bucketlog.bucket.settings import (
     DEFAULT_REGION,
     Settings,
@@ -29,6 +27,7 @@ from bucketlog.bucket.settings import (
     parse_location,
 )
 from bucketlog.bucket.signing import signed_head
+from bucketlog.bucket.timekeeping import BucketClock
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
 

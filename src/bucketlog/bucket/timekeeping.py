@@ -7,15 +7,51 @@ if one of the others bears it out, or once the bucket has kept to it for a while
 
 import enum
 import math
+from datetime import UTC, datetime
+from functools import lru_cache
 from typing import Final
 
 from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment
 
+_MONTHS = [b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep", b"Oct", b"Nov", b"Dec"]
+
 SETTLE_S: Final = 30.0  # dates that nothing bears out are used after this long,
 PROOF_S: Final = 3600.0  # and overrule the other sources after this long
 MARGIN_S: Final = 60.0  # a stored time that is further ahead than this came from a wrong clock
 _AGREEMENT_S: Final = 3.0  # a date is rounded down to the second, and takes a while to arrive
+
+
+class BucketClock:
+    """Keeps the best lower bound, so it never runs ahead of the bucket.
+
+    A Date is rounded down to the second: replies at different moments of a second narrow the error to their latency.
+    """
+
+    def __init__(self) -> None:
+        self._offset_s: float | None = None
+
+    def observe(self, date_header: bytes, sent_at: float, received_at: float) -> None:
+        date = _parse_date(date_header)
+        if date is None:
+            return
+        least_s, most_s = date - received_at, date + 1 - sent_at
+        if self._offset_s is None or not least_s <= self._offset_s <= most_s:
+            self._offset_s = least_s
+
+    def read(self, now: float) -> float | None:
+        return None if self._offset_s is None else now + self._offset_s
+
+
+@lru_cache(maxsize=2)
+def _parse_date(header: bytes) -> float | None:
+    # Importing email.utils for this would cost every command more than its request.
+    try:
+        _, day, month, year, time_of_day, _ = header.split()
+        hour, minute, second = map(int, time_of_day.split(b":"))
+        return datetime(int(year), _MONTHS.index(month) + 1, int(day), hour, minute, second, tzinfo=UTC).timestamp()
+    except (ValueError, OverflowError):
+        return None
 
 
 class Trust(enum.Enum):

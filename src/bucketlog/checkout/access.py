@@ -4,9 +4,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import BucketClient, Patience
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.bucket.retry import Patience
 from bucketlog.protocol import names
 
 

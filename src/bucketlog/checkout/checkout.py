@@ -12,7 +12,6 @@ from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable, without_advice
 from bucketlog.local.copy import LocalCopy, LocalView
-from bucketlog.progress import Progress
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
@@ -21,7 +20,7 @@ from bucketlog.replica.compacting import keep_compact
 from bucketlog.replica.follower import Follower
 from bucketlog.replica.replica import NOT_RESTORED, Replica
 from bucketlog.replica.restore import restore, view_at
-from bucketlog.tasks import retrieve_failure, stop
+from bucketlog.tasks import Progress, retrieve_failure, stop
 from bucketlog.writer.commit import CLOSED, Committer
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.pending import Fence

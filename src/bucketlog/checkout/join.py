@@ -12,10 +12,10 @@ from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
-from bucketlog.progress import Progress
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
 from bucketlog.protocol.position import Position, genesis
+from bucketlog.tasks import Progress
 
 
 async def create_store(client: BucketClient, folder: Path) -> None:

@@ -10,8 +10,8 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
-from bucketlog import host
 from bucketlog.cli import text
+from bucketlog.environment import uptime_s, write_all
 from bucketlog.errors import DiskError, InvalidInput
 
 STDIN, STDOUT, STDERR = 0, 1, 2
@@ -33,7 +33,7 @@ class Console:
         """Unbuffered, so that a result is out before the checkout closes."""
         self._clear_progress()
         try:
-            host.write_all(STDOUT, data)
+            write_all(STDOUT, data)
         except BrokenPipeError:
             raise ReaderLeft from None
         except OSError as error:
@@ -93,7 +93,7 @@ class Console:
 
         def draw(step: str, done: int, total: int) -> None:
             nonlocal drawn_at, drawn_step
-            now = host.uptime_s()
+            now = uptime_s()
             if is_watched and (now - drawn_at >= _REDRAW_S or step != drawn_step):
                 drawn_at, drawn_step, self._shows_progress = now, step, True
                 amount = f" {text.size(done)}" if done or total else "..."
@@ -137,4 +137,4 @@ class Console:
 
 def _tell(data: bytes) -> None:
     with suppress(OSError):  # there is nowhere left to complain
-        host.write_all(STDERR, data)
+        write_all(STDERR, data)

@@ -5,8 +5,7 @@ import math
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 
-from bucketlog.bucket.client import logger
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading

@@ -5,8 +5,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.bucket.client import Missing
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import Missing, backoff_s
 from bucketlog.checkout import Checkout, list_rounds, read_attachments, read_manifest, read_part
 from bucketlog.errors import Corrupt, HistoryGone, InvalidInput
 from bucketlog.local.disk import disk_errors, require_room

@@ -13,7 +13,7 @@ from typing import Final, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger

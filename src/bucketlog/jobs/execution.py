@@ -18,8 +18,8 @@ from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 
-from bucketlog import host
 from bucketlog.checkout import Checkout
+from bucketlog.environment import write_all
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
 from bucketlog.jobs.freezing import only_under_lease
@@ -206,7 +206,7 @@ def _relay_output(pipe: int, ending: Ending) -> None:
         while chunk := source.read(1 << 16):
             ending.output = (ending.output + chunk)[-OUTPUT_BYTES:]
             with suppress(OSError):
-                host.write_all(2, chunk)
+                write_all(2, chunk)
 
 
 def _in_thread(work: Callable[[], T]) -> asyncio.Future[T]:

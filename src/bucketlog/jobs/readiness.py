@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import Final
 
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart
 from bucketlog.jobs.capabilities import Capabilities

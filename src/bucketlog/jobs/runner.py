@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Final
 
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s
 from bucketlog.checkout import Checkout, crowd_delay_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger

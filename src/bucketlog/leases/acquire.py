@@ -7,8 +7,7 @@ from contextlib import suppress
 
 from msgspec.structs import asdict
 
-from bucketlog.bucket.client import logger
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s, logger
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases import grants

@@ -9,9 +9,8 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap

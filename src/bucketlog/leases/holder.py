@@ -2,8 +2,7 @@
 
 import asyncio
 
-from bucketlog.bucket.client import logger
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s, logger
 from bucketlog.checkout import Checkout, writes_under_way
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.deadline import GRANT_CLOSED, lease_lost

@@ -13,9 +13,8 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
 from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Diverged, Error

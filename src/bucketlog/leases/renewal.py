@@ -2,8 +2,8 @@
 
 import asyncio
 
+from bucketlog.bucket.client import backoff_s
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import Deadline

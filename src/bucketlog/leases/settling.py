@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, HistoryGone, OutcomeUnknown
 from bucketlog.protocol.frames import Decision, Verdict

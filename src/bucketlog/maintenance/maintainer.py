@@ -8,8 +8,7 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 import asyncio
 from collections.abc import Sequence
 
-from bucketlog.bucket.client import logger
-from bucketlog.bucket.retry import backoff_s
+from bucketlog.bucket.client import backoff_s, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from bucketlog.checkout import Checkout, Fence, read_manifest
 from bucketlog.errors import Conflict, Corrupt
 from bucketlog.history.reading import replanning
-from bucketlog.progress import Progress
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure
 from bucketlog.protocol.manifest import Manifest
@@ -14,6 +13,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.reports import Snapshot
 from bucketlog.snapshots.uploads import Uploader
+from bucketlog.tasks import Progress
 
 _TRIES = 4
 

@@ -8,12 +8,12 @@ from functools import partial
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
-from bucketlog.progress import Progress
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.tasks import Progress
 
 # A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
 # The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.

@@ -7,9 +7,8 @@ from contextlib import aclosing, suppress
 from functools import partial
 from typing import NamedTuple
 
-from bucketlog.bucket.client import BucketClient, Denials, Missing, logger
+from bucketlog.bucket.client import DENIALS_TO_BELIEVE, BucketClient, Denials, Missing, backoff_s, logger
 from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
-from bucketlog.bucket.retry import DENIALS_TO_BELIEVE, backoff_s
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.protocol import names

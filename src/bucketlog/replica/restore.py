@@ -13,12 +13,11 @@ from bucketlog.errors import Corrupt
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
 from bucketlog.local.machine_cache import PoolClaim
 from bucketlog.local.staging import StagedCopy
-from bucketlog.progress import Progress, unreported
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
 from bucketlog.replica.rounds import read_attachments, read_rounds
-from bucketlog.tasks import run_all, to_the_end
+from bucketlog.tasks import Progress, run_all, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
 _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once

@@ -9,10 +9,9 @@ from itertools import count
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes

@@ -14,9 +14,8 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import logger
+from bucketlog.bucket.client import backoff_s, logger
 from bucketlog.bucket.interface import Hint, Stored
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, Unavailable
 from bucketlog.history.reading import changes_in
@@ -25,7 +24,6 @@ from bucketlog.local.merge import newest_by_key, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.view import Tables
-from bucketlog.progress import Progress
 from bucketlog.protocol.frames import Decision, Draft, Frame, Note, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage, SnapshotRef
@@ -46,6 +44,7 @@ from bucketlog.protocol.records import (
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.uploads import Uploaded, Uploader
+from bucketlog.tasks import Progress
 
 _REFOLDS = 2
 _MOST_CARRIED_BYTES = 64 << 20

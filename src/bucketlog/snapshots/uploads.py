@@ -10,12 +10,11 @@ from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.checkout import read_manifest
 from bucketlog.errors import Corrupt
 from bucketlog.local.table import Table
-from bucketlog.progress import Progress, unreported
 from bucketlog.protocol import names
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
 from bucketlog.protocol.position import Position
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import Progress, in_lanes, unreported
 
 
 class Uploaded(Struct, frozen=True):

@@ -8,14 +8,13 @@ from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
 from bucketlog.errors import Corrupt, Unavailable, without_advice
 from bucketlog.local.digests import digest_of
-from bucketlog.progress import Progress, unreported
 from bucketlog.protocol.frames import Frame, attachment_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.reports import Verification
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import Progress, in_lanes, unreported
 
 _PASSES = 4
 _PROBLEMS_SHOWN = 10

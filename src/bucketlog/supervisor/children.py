@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from bucketlog import host
 from bucketlog.checkout import Checkout
+from bucketlog.environment import BOOT_VARIABLE, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.leases.deadline import lease_lost
 from bucketlog.leases.folder import leases_folder, remove_note
@@ -160,7 +160,7 @@ class _Supervisor:
             "BUCKETLOG_GENERATION": str(lease.generation),
             FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
             MARKS_VARIABLE: f"{os.environ.get(MARKS_VARIABLE, '')} {mark_of(self._path)}".strip(),
-            host.BOOT_VARIABLE: host.boot_name(),
+            BOOT_VARIABLE: boot_name(),
         }
 
 
@@ -170,5 +170,5 @@ def _remove_expired(folder: Path) -> None:
     for path in folder.glob("deadline-*"):
         with suppress(OSError, ValueError):
             stamp = msgspec.json.decode(path.read_bytes(), type=Stamp)
-            if stamp.boot_id == host.boot_id() and stamp.deadline < host.uptime_s() and not marker_of(path).exists():
+            if stamp.boot_id == boot_id() and stamp.deadline < uptime_s() and not marker_of(path).exists():
                 path.unlink()

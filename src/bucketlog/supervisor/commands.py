@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any
 from weakref import WeakSet
 
-from bucketlog import host
+from bucketlog.environment import UPTIME_CLOCK, inherited_files
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.supervisor.watchdog.messages import Launch, Order, Report, encode, take_messages
 
@@ -50,7 +50,7 @@ class _Watchdog:
                 self.dismiss()
             if not self._running:
                 ours, theirs = _socket_pair()
-                argv = [sys.executable, "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(host.UPTIME_CLOCK)]
+                argv = [sys.executable, "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(UPTIME_CLOCK)]
                 with theirs:
                     null = subprocess.DEVNULL
                     process = subprocess.Popen(argv, stdin=theirs.fileno(), stdout=null, stderr=null, process_group=0)
@@ -122,7 +122,7 @@ class SupervisedCommand:
             self._socket.setblocking(False)
             with theirs, ExitStack() as opened:
                 files = _descriptors(streams, opened)
-                files |= {number: number for number in (host.inherited_files() if is_foreground else [])}
+                files |= {number: number for number in (inherited_files() if is_foreground else [])}
                 watchdog.fork_keeper([theirs.fileno(), marker, *files.values()])
             launch = Launch(words, variables, folder, list(files), is_foreground, list(map(os.fsencode, notes)))
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))

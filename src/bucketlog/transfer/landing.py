@@ -10,13 +10,13 @@ from msgspec import Struct
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError
 from bucketlog.local.table import Table
-from bucketlog.progress import Progress, unreported
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
 from bucketlog.resets.reset import Overtaken, Replacement, Reset
 from bucketlog.snapshots.folding import current, parts_of
+from bucketlog.tasks import Progress, unreported
 from bucketlog.transfer.workspace import Workspace, name_of
 
 _BUILDS: Final = 4

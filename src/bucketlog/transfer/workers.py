@@ -13,8 +13,7 @@ from typing import IO, Final, cast
 
 from msgspec import Struct
 
-from bucketlog import host
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, write_all
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.stopping import raise_if_stopped
@@ -115,8 +114,8 @@ def _do(workspace: Workspace, job: Job, name: str, stop: threading.Event) -> Run
 
 
 def _send(descriptor: int, message: bytes) -> None:
-    host.write_all(descriptor, len(message).to_bytes(_LENGTH_BYTES))
-    host.write_all(descriptor, message)
+    write_all(descriptor, len(message).to_bytes(_LENGTH_BYTES))
+    write_all(descriptor, message)
 
 
 def _receive(stream: IO[bytes]) -> bytes:

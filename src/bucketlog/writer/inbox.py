@@ -5,9 +5,8 @@ import math
 from collections import deque
 from functools import partial
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import BucketClient, backoff_s
 from bucketlog.bucket.interface import Fetched, Listed, Unknown
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.judge import RecentRounds

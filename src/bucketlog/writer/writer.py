@@ -6,9 +6,8 @@ Concurrent writes share a round or a post. A writer that keeps losing races name
 import asyncio
 import math
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, logger
+from bucketlog.bucket.client import BucketClient, DamagedObject, backoff_s, logger
 from bucketlog.bucket.interface import Hint, Stored
-from bucketlog.bucket.retry import backoff_s
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision

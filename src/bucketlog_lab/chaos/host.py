@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from bucketlog.host import boot_id
+from bucketlog.environment import boot_id
 from bucketlog_lab.chaos import audit, member
 from bucketlog_lab.chaos.client import Activity, Role
 from bucketlog_lab.chaos.files import Ending, Life, Problem, read_life
