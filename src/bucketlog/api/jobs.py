@@ -7,9 +7,11 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.errors import Conflict, Unavailable
+from bucketlog.checkout import LocalView
+from bucketlog.errors import Conflict
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
+from bucketlog.protocol.proposals import Request
 
 if TYPE_CHECKING:
     from bucketlog.jobs.manage import JobEdit
@@ -118,17 +120,14 @@ class AsyncJobLedger:
 
         checkout = self._database._checkout
         model.require_id(id)
-        give_up_at = checkout.env.now() + checkout.timeout_s
-        while checkout.env.now() < give_up_at:
-            entry = await checkout.read(lambda view: ledger.load(view, id), 0)
-            if entry and (request := change(entry, checkout.client.clock.latest())):
-                try:
-                    await checkout.commit(request, ambient_fences(checkout))
-                except Conflict:
-                    continue
-                entry = await checkout.read(lambda view: ledger.load(view, id), None)
-            return entry.show(checkout.client.time()) if entry else None
-        raise Unavailable(f"The job {id!r} kept changing, so nothing was written. Try again.")
+
+        def plan(view: LocalView) -> Request | None:
+            entry = ledger.load(view, id)
+            return change(entry, checkout.client.clock.latest()) if entry else None
+
+        await checkout.update(plan, ambient_fences(checkout))
+        entry = await checkout.read(lambda view: ledger.load(view, id), None)
+        return entry.show(checkout.client.time()) if entry else None
 
 
 def _is_stopping(job: Job) -> bool:
