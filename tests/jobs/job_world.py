@@ -4,8 +4,8 @@ import asyncio
 
 from waiting import until_async
 
-from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.simulation import true_time
 
 

@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec import Raw
 
-from bucketlog.jobs import cron, marks
+from bucketlog.jobs import cron
 from bucketlog.jobs.schedules import Record, Standing, Terms
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
@@ -25,11 +25,11 @@ def test_whoever_submits_each_local_slot_comes_once(schedule, zones, start):
     begins, choose = datetime.fromisoformat(start), random.Random(schedule).choice
     expected = local_slots(schedule, begins.astimezone(ZoneInfo(zones[0])).replace(tzinfo=None), 12)
     for _ in range(20):
-        mark, submitted = marks.first_after(schedule, zones[0], begins.timestamp(), None), []
+        mark, submitted = cron.first_after(schedule, zones[0], begins.timestamp(), None), []
         for local in expected:
             # A skipped time runs as its hour ends.
             assert timedelta(0) <= local_time(mark) - local <= timedelta(hours=1) * (local.day == 14)
-            slots, mark = marks.advance(schedule, choose(zones), "all", marks.decode(mark.encode()), mark.slot)
+            slots, mark = cron.advance(schedule, choose(zones), "all", cron.decode(mark.encode()), mark.slot)
             submitted += slots
         assert len(submitted) == len(expected) and submitted == sorted(set(submitted))
 
@@ -42,13 +42,13 @@ def local_slots(schedule, after, count):
     slots = [(after - datetime(1970, 1, 1)).total_seconds()]
     for _ in range(count):
         slots.append(cron.next_slot(schedule, "UTC", slots[-1]))
-    return [local_time(marks.Mark(slot, 0)) for slot in slots[1:]]
+    return [local_time(cron.Mark(slot, 0)) for slot in slots[1:]]
 
 
 def test_other_zone_data_neither_repeats_a_slot_on_resuming_nor_takes_it_for_a_wrong_clock():
     nine = int(datetime.fromisoformat("2027-01-15T09:00Z").timestamp())
-    _, mark = marks.advance("0 2 * * *", "Etc/GMT+7", "latest", marks.mark_at("Etc/GMT+7", nine), nine)
-    last = marks.before("0 2 * * *", "America/Los_Angeles", mark)
-    assert marks.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
+    _, mark = cron.advance("0 2 * * *", "Etc/GMT+7", "latest", cron.mark_at("Etc/GMT+7", nine), nine)
+    last = cron.before("0 2 * * *", "America/Los_Angeles", mark)
+    assert cron.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
     terms = Terms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
     assert Standing(Record(terms), mark).moved_after() <= nine

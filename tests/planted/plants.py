@@ -21,7 +21,7 @@ from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.attempt import Attempts
 from bucketlog.jobs.custody import Custody
 from bucketlog.jobs.execution import Executor
-from bucketlog.jobs.rewinds import UndoneJobs
+from bucketlog.jobs.manage import UndoneJobs
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import Deadline

@@ -19,7 +19,7 @@ import pytest
 from bucketlog.checkout import turns
 from bucketlog.errors import LeaseHeld
 from bucketlog.jobs import keys, ledger, model
-from bucketlog.jobs.capabilities import Capabilities
+from bucketlog.jobs.ledger import Capabilities
 from bucketlog.leases import election as roster
 from bucketlog.leases import grants, inherited, observations
 from bucketlog.local import machine_cache as pools

@@ -48,9 +48,8 @@ from bucketlog.snapshots.reports import Collection, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
 
 if TYPE_CHECKING:
-    from bucketlog.jobs.control import WorkControl
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
-    from bucketlog.jobs.model import WorkEvent, WorkReport
+    from bucketlog.jobs.model import WorkControl, WorkEvent, WorkReport
     from bucketlog.leases import holder
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
@@ -303,7 +302,7 @@ class AsyncDatabase(AsyncWrites):
         It goes on until `control` ends it or, with `until_idle`, no job is running anywhere and none that it could do
         is pending. Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
         """
-        from bucketlog.jobs.work import work
+        from bucketlog.jobs.runner import work
 
         return await work(
             self._checkout,
@@ -417,7 +416,7 @@ class AsyncDatabase(AsyncWrites):
 
         Jobs that were submitted with the undone records are cancelled.
         """
-        from bucketlog.jobs.rewinds import UndoneJobs
+        from bucketlog.jobs.manage import UndoneJobs
         from bucketlog.resets.rewind import rewind
 
         require_commit_number(to, "commit to rewind to")

@@ -40,11 +40,11 @@ from bucketlog.snapshots.reports import Snapshot as Snapshot
 from bucketlog.snapshots.reports import Verification as Verification
 
 if TYPE_CHECKING:
-    from bucketlog.jobs.control import WorkControl as WorkControl
     from bucketlog.jobs.definitions import JobDefinition as JobDefinition
     from bucketlog.jobs.model import Attempt as Attempt
     from bucketlog.jobs.model import Job as Job
     from bucketlog.jobs.model import RunningJob as RunningJob
+    from bucketlog.jobs.model import WorkControl as WorkControl
     from bucketlog.jobs.model import WorkEvent as WorkEvent
     from bucketlog.jobs.model import WorkReport as WorkReport
     from bucketlog.jobs.schedule_changes import Schedule as Schedule
@@ -60,7 +60,7 @@ else:
         "WorkEvent": "jobs.model",
         "WorkReport": "jobs.model",
         "JobDefinition": "jobs.definitions",
-        "WorkControl": "jobs.control",
+        "WorkControl": "jobs.model",
         "Schedule": "jobs.schedule_changes",
         "ScheduleChange": "jobs.schedule_changes",
     }

@@ -12,15 +12,13 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
-from bucketlog.jobs import keys, ledger, output
-from bucketlog.jobs import submit as submissions
-from bucketlog.jobs.control import WorkControl
+from bucketlog.jobs import keys, ledger, output, submit
 from bucketlog.jobs.custody import Custody, Standing
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.matching import Offer
-from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkEvent
+from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.tenure import Tenure
@@ -242,13 +240,13 @@ class Attempts:
             return await self._close(held, "stopped", "It was told to stop along with its runner.")
         return await self._close(held, "failed", ending.error)
 
-    def _parse_result(self, result: Any) -> tuple[Request, submissions.NewJobs]:
+    def _parse_result(self, result: Any) -> tuple[Request, submit.NewJobs]:
         fields = dict(require_transaction({} if result is None else result))
-        jobs = submissions.prepare(self._checkout, fields.pop("submit", None) or [])
+        jobs = submit.prepare(self._checkout, fields.pop("submit", None) or [])
         return build_request(**fields), jobs
 
     async def _close(
-        self, held: _Held, outcome: Outcome, error: str, result: tuple[Request, submissions.NewJobs] | None = None
+        self, held: _Held, outcome: Outcome, error: str, result: tuple[Request, submit.NewJobs] | None = None
     ) -> Attempt:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
         custody = held.custody
@@ -265,7 +263,7 @@ class Attempts:
             )
             request = self._freeing_seat(held, f"job {held.entry.id}: {attempt.outcome}")
             if result and not is_cancelled:
-                request = ledger.joined(ledger.joined(result[0], submissions.adding(standing.view, result[1])), request)
+                request = ledger.joined(ledger.joined(result[0], submit.adding(standing.view, result[1])), request)
             return _after(standing.stored, attempt, held, now, self._checkout.client.clock.latest()), request
 
         stored = await custody.close(completion)

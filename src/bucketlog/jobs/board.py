@@ -11,8 +11,8 @@ from typing import Final
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.keys import Lane
+from bucketlog.jobs.ledger import Capabilities
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Entry, prefix_end
 

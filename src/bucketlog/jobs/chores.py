@@ -14,8 +14,8 @@ from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
-from bucketlog.jobs.capabilities import Capabilities
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.manage import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter

@@ -10,7 +10,8 @@ import sys
 import tempfile
 import threading
 import traceback
-from collections.abc import Callable
+import types
+from collections.abc import Awaitable, Callable, Generator
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -22,7 +23,6 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import write_all
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
-from bucketlog.jobs.freezing import only_under_lease
 from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
 from bucketlog.leases.fences import fenced_by
 from bucketlog.leases.tenure import Tenure
@@ -33,6 +33,7 @@ T = TypeVar("T")
 _LAST_OUTPUT_WAIT_S: Final = 1.0  # a process that left the job's group may hold the pipe open
 _CANCEL_GRACE_S: Final = 5.0
 _STOPPED_STATUSES: Final = [128 + number for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
+_CANCEL_WAIT_S: Final = 1.0
 
 
 class Ending(Struct):
@@ -224,3 +225,38 @@ def _in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
 
     threading.Thread(target=contextvars.copy_context().run, args=[run], name="bucketlog job", daemon=True).start()
     return asyncio.wrap_future(future)
+
+
+@types.coroutine
+def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None, T]:
+    """Await `work`, but hold back each of its wakings, even a cancellation, until the tenure is resumed or ended."""
+    steps = _awaiting(work)
+    thrown: BaseException | None = None
+    while True:
+        try:
+            awaited = steps.send(None) if thrown is None else steps.throw(thrown)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        thrown = None
+        try:
+            yield awaited
+        except GeneratorExit:
+            steps.close()
+            raise
+        except BaseException as error:
+            thrown = error
+        while tenure.is_suspended:
+            try:
+                yield from _thaw(tenure).__await__()
+            except asyncio.CancelledError as error:
+                thrown = error
+
+
+async def _awaiting(work: Awaitable[T]) -> T:
+    return await work
+
+
+async def _thaw(tenure: Tenure) -> None:
+    if not await tenure.goes_on_after(0):
+        await asyncio.sleep(_CANCEL_WAIT_S)  # so that it wakes to the cancellation that is on its way

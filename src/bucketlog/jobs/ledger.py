@@ -1,13 +1,16 @@
 """A job's records, and the commit that takes it from one state to the next. No I/O."""
 
+from functools import cached_property
 from typing import Any, Final, TypeVar
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
 from bucketlog.errors import Corrupt
 from bucketlog.jobs import keys
+from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
@@ -169,3 +172,18 @@ def joined(request: Request, other: Request) -> Request:
     return replace(
         request, writes=writes, expect=request.expect + other.expect, message=request.message or other.message
     )
+
+
+class Capabilities(Struct, frozen=True, dict=True):
+    """What a runner can do. Runners that are alike share one record of it, and refer to it by a hash."""
+
+    jobs: dict[str, str]  # each defined name, with its usual queue
+    queues: list[str]
+
+    def can_do(self, lane: Lane) -> bool:
+        name, queue, _ = lane
+        return name in self.jobs and (queue or self.jobs[name]) in self.queues
+
+    @cached_property
+    def hash(self) -> str:
+        return xxh3_64_hexdigest(encode(self))

@@ -1,6 +1,7 @@
-"""What users see of a job."""
+"""What users see of jobs and runners."""
 
 import re
+from collections.abc import Callable
 from typing import Any, Final, Literal, NotRequired, TypedDict
 
 from msgspec import Struct
@@ -109,3 +110,30 @@ def require_number(number: Any, what: str, least: float, most: float, *, whole: 
     if type(number) not in ((int,) if whole else (int, float)) or not least <= number <= most:
         kind = "a whole number" if whole else "a number"
         raise InvalidInput(f"`{what}` must be {kind} from {least:,.10g} to {most:,.10g}, not {number!r}.")
+
+
+class WorkControl:
+    """Tells a runner to end. Safe from any thread or signal handler, before or while the runner works."""
+
+    def __init__(self) -> None:
+        self.is_draining = False
+        self.is_stopping = False
+        self.listeners: list[Callable[[], object]] = []
+
+    def drain(self) -> None:
+        """Take no more jobs, and return once those that are running have ended."""
+        self.is_draining = True
+        for listener in list(self.listeners):
+            listener()
+
+    def stop(self) -> None:
+        """End the running jobs too, and hand them back."""
+        self.is_stopping = True
+        self.drain()
+
+    def signal(self) -> None:
+        """The first call drains, and the second stops."""
+        if self.is_draining:
+            self.stop()
+        else:
+            self.drain()

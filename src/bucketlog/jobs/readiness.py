@@ -1,20 +1,54 @@
-"""Which of its jobs a runner offers to do. It stands aside from a name that it cannot start, and looks again later."""
+"""Which of its jobs a runner offers to do. It stands aside from a name that it cannot start, and looks again later.
 
+An interpreter that lacks its script exits like a script that failed, so that has to be seen beforehand. Only what is
+certain counts: a wrong guess would keep a job from ever running.
+"""
+
+import glob
 import math
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from itertools import dropwhile
+from pathlib import Path
 from typing import Final
 
 from bucketlog.bucket.client import backoff_s
 from bucketlog.checkout import Checkout
-from bucketlog.errors import CannotStart
-from bucketlog.jobs.capabilities import Capabilities
+from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.jobs.requirements import require_startable
+from bucketlog.leases.folder import leases_folder
+from bucketlog.leases.inherited import inherited_fences
 
 _FIRST_LOOK_S: Final = 4.0
 _LONGEST_LOOK_S: Final = 300.0
+_PYTHON: Final = re.compile(r"(python|pypy)[\d.]*")
+# Each kind of interpreter, and those of its options that take no value and leave the next word the script.
+_INTERPRETERS: Final = {
+    _PYTHON: re.compile(r"-[bBEIOPqsSu]+"),
+    re.compile(r"(ba|da|k|z)?sh"): re.compile(r"-[euvx]+"),
+    re.compile(r"node|perl|ruby|php|lua|Rscript"): re.compile(r"-w"),
+}
+# Words that run the rest of the command, in the same folder.
+_WRAPPER: Final = re.compile(r"(\S*/)?(env( (?!PATH=)\w+=\S*)*|nice|nohup|timeout [\d.]+[smhd]?|(uv|poetry) run)")
+_NO_MODULE: Final = 3
+_FIND_MODULE: Final = f"""
+import importlib.util, sys
+top, *rest = sys.argv[1].split(".")
+spec = importlib.util.find_spec(top)
+if spec and rest and spec.origin is None:  # a package with no code of its own, so looking inside it runs nothing
+    spec = importlib.util.find_spec(top + "." + rest[0])
+sys.exit(0 if spec else {_NO_MODULE})
+"""
+_FIND_MODULE_TIMEOUT_S: Final = 10.0
 
 
 class Readiness:
@@ -70,3 +104,63 @@ class Readiness:
     def _update_skills(self) -> None:
         jobs = {name: queue for name, queue in self._all_skills.jobs.items() if name not in self._aside_until}
         self.skills = Capabilities(jobs, self._all_skills.queues)
+
+
+async def require_startable(checkout: Checkout, definition: JobDefinition) -> None:
+    """Raises `CannotStart`, with the reason."""
+    try:
+        for fence in inherited_fences(checkout):
+            fence.check()
+    except LeaseLost as error:
+        raise CannotStart(f"It would inherit a lease that has ended, from BUCKETLOG_FENCES. {error}") from error
+    if not callable(definition.function):
+        await checkout.env.offload(lambda: _require_for_child(checkout, definition.command))
+
+
+def require_function(reference: str, workspace: Path) -> None:
+    """For `doctor`. A runner learns this, and more, from the child that imports it."""
+    _require_module([sys.executable], reference.partition(":")[0], workspace)
+
+
+def _require_for_child(checkout: Checkout, command: Sequence[str] | None) -> None:
+    try:
+        leases_folder(checkout).mkdir(exist_ok=True)
+        for folder in leases_folder(checkout), tempfile.gettempdir():
+            with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+                file.write(b"room")
+    except OSError as error:
+        raise CannotStart(f"It needs to write in {checkout.folder} and in the temporary folder: {error}.") from error
+    if command:
+        _require_command(command, checkout.folder.parent)
+
+
+def _require_command(command: Sequence[str], workspace: Path) -> None:
+    program, *_ = command
+    search_path = os.pathsep.join(str(workspace / folder) for folder in os.get_exec_path())
+    if not shutil.which(workspace / program if os.sep in program else program, path=search_path):
+        raise CannotStart(f"The program {program!r} is missing, or is not executable.")
+    wrapped_at = [at for at in range(1, len(command)) if _WRAPPER.fullmatch(" ".join(command[:at]))]
+    interpreter, *arguments = command[max(wrapped_at, default=0) :]
+    for kind, plain_option in _INTERPRETERS.items():
+        if kind.fullmatch(os.path.basename(interpreter)):
+            match rest := list(dropwhile(plain_option.fullmatch, arguments)):
+                case ["-m", module, *_] if kind is _PYTHON and not wrapped_at:
+                    _require_module(command[: -len(rest)], module, workspace)
+                case [script, *_] if not script.startswith(("-", "+")):
+                    _require_script(script, workspace, search_path)
+
+
+def _require_script(script: str, workspace: Path, search_path: str) -> None:
+    """Shells also look along the search path, and node adds an extension."""
+    path = workspace / script
+    is_elsewhere = shutil.which(script, os.R_OK, search_path) if os.sep not in script else None
+    if not (os.access(path, os.R_OK) or is_elsewhere or glob.glob(f"{glob.escape(str(path))}.js")):
+        raise CannotStart(f"The script {script!r} is missing from {workspace}, or cannot be read.")
+
+
+def _require_module(python: Sequence[str], module: str, workspace: Path) -> None:
+    with suppress(OSError, subprocess.TimeoutExpired):
+        search = [*python, "-c", _FIND_MODULE, module]
+        found = subprocess.run(search, cwd=workspace, input=b"", capture_output=True, timeout=_FIND_MODULE_TIMEOUT_S)
+        if found.returncode == _NO_MODULE:
+            raise CannotStart(f"{python[0]} finds no module {module!r} from {workspace}.")

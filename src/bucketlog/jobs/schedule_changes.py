@@ -8,8 +8,7 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
-from bucketlog.jobs import cron, marks, schedules
-from bucketlog.jobs import submit as submissions
+from bucketlog.jobs import cron, schedules, submit
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
 from bucketlog.leases.fences import ambient_fences
@@ -109,7 +108,7 @@ class Planner:
 
     def _as_stored(self, entry: Entry) -> Standing | None:
         """It needs neither the time nor the zone, unless 0.1.0 has just moved the mark."""
-        if entry.record and isinstance(entry.mark, marks.Mark):
+        if entry.record and isinstance(entry.mark, cron.Mark):
             return Standing(entry.record, entry.mark)
         return self._standing(entry)
 
@@ -118,7 +117,7 @@ async def change(
     checkout: Checkout, plan: Callable[[Planner], list[_Step]], message: str, dry_run: bool
 ) -> list[ScheduleChange]:
     """All in one commit, planned again if a slot is submitted first."""
-    await submissions.learn_time(checkout)
+    await submit.learn_time(checkout)
     give_up_at = checkout.env.now() + checkout.timeout_s
     while checkout.env.now() < give_up_at:
         steps = await checkout.read(lambda view: plan(Planner(checkout, view)), 0)
@@ -140,5 +139,5 @@ def _report(step: _Step) -> ScheduleChange:
 def _show(name: str, standing: Standing | None) -> Schedule | None:
     if standing is None or (state := standing.record.state) == "removed":
         return None
-    terms, next_at = standing.record.terms, None if standing.mark == marks.STOPPED else standing.mark.slot
+    terms, next_at = standing.record.terms, None if standing.mark == cron.STOPPED else standing.mark.slot
     return Schedule(name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at)

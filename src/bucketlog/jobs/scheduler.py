@@ -9,12 +9,11 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs import cron, ledger, marks, schedules
-from bucketlog.jobs import submit as submissions
+from bucketlog.jobs import cron, ledger, schedules, submit
 from bucketlog.jobs.board import Board
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import JobRecord
-from bucketlog.jobs.marks import Mark
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
 from bucketlog.protocol import records
@@ -93,7 +92,7 @@ class Scheduler:
     def _due_request(self, view: LocalView) -> Request:
         now, latest = self._clock.earliest(), self._clock.proven_bounds()[1]
         started_at = now - (self._checkout.env.now() - self._started_at)
-        jobs: submissions.NewJobs = {}
+        jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
         for each in self._followed:
@@ -103,7 +102,7 @@ class Scheduler:
             standing, terms = entry.standing(view, record, now if entry.mark else started_at, latest), record.terms
             slots: list[int] = []
             if standing.mark.slot <= now:
-                slots, mark = marks.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(now))
+                slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(now))
                 standing = Standing(standing.record, mark)
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
@@ -112,7 +111,7 @@ class Scheduler:
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:
                 break
-        return schedules.run_all([*requests, submissions.adding(view, jobs)], "submit scheduled jobs")
+        return schedules.run_all([*requests, submit.adding(view, jobs)], "submit scheduled jobs")
 
     def _plan(self, now: float) -> None:
         differing = []

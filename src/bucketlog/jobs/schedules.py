@@ -9,10 +9,9 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import LocalView
-from bucketlog.jobs import cron, keys, ledger, marks
-from bucketlog.jobs import submit as submissions
+from bucketlog.jobs import cron, keys, ledger, submit
+from bucketlog.jobs.cron import Mark, OldMark
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.marks import Mark, OldMark
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
@@ -37,7 +36,7 @@ class Terms(Struct, frozen=True):
     def of(cls, job: JobDefinition) -> "Terms | None":
         if job.schedule is None:
             return None
-        return cls(job.schedule, job.timezone, job.missed, submissions.encode_args(job.args))
+        return cls(job.schedule, job.timezone, job.missed, submit.encode_args(job.args))
 
     @property
     def depends_on_zone_data(self) -> bool:
@@ -71,7 +70,7 @@ class Standing(Struct, frozen=True):
     def last_run(self) -> Mark | None:
         if not self._has_moved():
             return self.record.last
-        return marks.before(self.record.terms.schedule, self.record.terms.timezone, self.mark)
+        return cron.before(self.record.terms.schedule, self.record.terms.timezone, self.mark)
 
     def moved_after(self) -> float:
         """Whoever set the mark thought that this time had passed. If it is still to come, their clock was wrong."""
@@ -80,7 +79,7 @@ class Standing(Struct, frozen=True):
         return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
 
     def stopped(self, state: State) -> "Standing":
-        return Standing(replace(self.record, state=state, last=self.last_run()), marks.STOPPED)
+        return Standing(replace(self.record, state=state, last=self.last_run()), cron.STOPPED)
 
     def changed(self, terms: Terms, now: float) -> "Standing":
         if self.record.state == "paused" or (self.record.state == "active" and terms.has_times_of(self.record.terms)):
@@ -88,14 +87,14 @@ class Standing(Struct, frozen=True):
         return started(terms, now, self.last_run())
 
     def _has_moved(self) -> bool:
-        return self.record.first < self.mark.slot < marks.STOPPED.slot
+        return self.record.first < self.mark.slot < cron.STOPPED.slot
 
 
 def started(terms: Terms, now: float, last: Mark | None = None) -> Standing:
     """It owes nothing for the time before `now`."""
     if last and last.slot > now + _LARGEST_ZONE_ERROR_S:
         last = None  # a wrong clock submitted it
-    mark = marks.first_after(terms.schedule, terms.timezone, now, last)
+    mark = cron.first_after(terms.schedule, terms.timezone, now, last)
     return Standing(Record(terms, since=int(now), first=mark.slot, last=last), mark)
 
 
@@ -112,7 +111,7 @@ class Entry(Struct, frozen=True):
         return cls(name, ledger.decode(record[0], Record) if record else None, None, 0).marked(mark)
 
     def marked(self, mark: records.Entry | None) -> "Entry":
-        return Entry(self.name, self.record, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
+        return Entry(self.name, self.record, cron.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
     def standing(self, view: LocalView, record: Record, now: float, latest: float) -> Standing:
         """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
@@ -138,10 +137,10 @@ class Entry(Struct, frozen=True):
         slot = _newest_slot(view, self.name, mark.through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
             # It came from another file, which is as a change; or from other zone data, and stood for a slot near it.
-            near = marks.mark_at(terms.timezone, slot + _USUAL_ZONE_ERROR_S * terms.depends_on_zone_data)
+            near = cron.mark_at(terms.timezone, slot + _USUAL_ZONE_ERROR_S * terms.depends_on_zone_data)
             return started(terms, now, near)
         following = cron.next_slot(terms.schedule, terms.timezone, mark.through)
-        return Standing(record, marks.mark_at(terms.timezone, following))
+        return Standing(record, cron.mark_at(terms.timezone, following))
 
 
 def mark_key(name: str) -> bytes:

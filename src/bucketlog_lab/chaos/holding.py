@@ -5,8 +5,8 @@ from contextlib import suppress
 from typing import Any
 
 from bucketlog import errors
-from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.chaos.client import Client
 from bucketlog_lab.simulation import records
 

@@ -7,8 +7,8 @@ from typing import Any
 
 from bucketlog import aio
 from bucketlog.errors import Error, LeaseLost
-from bucketlog.jobs.control import WorkControl
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import SECRET, Activity, Client
 from bucketlog_lab.simulation.loop import running_loop, true_time

@@ -14,8 +14,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.cli import logs, readers
 from bucketlog.cli.session import Session
 from bucketlog.errors import Diverged, NotRestored
-from bucketlog.jobs.control import WorkControl
-from bucketlog.jobs.model import Outcome, WorkEvent
+from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
 from bucketlog.tasks import Signal
 
 _LOOK_S = 0.25
