@@ -19,7 +19,7 @@ from local_model import Log, Machine, empty_copy, everything, layered_copy
 from bucketlog.errors import DiskError
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import try_lock
-from bucketlog.local.stopping import Stopped
+from bucketlog.local.workers import Stopped
 from bucketlog.protocol.records import digest_bytes, record_hash
 
 

@@ -26,9 +26,8 @@ from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
 from bucketlog.local import table_set as shelf
-from bucketlog.local.folder import Membership
+from bucketlog.local.folder import Membership, UnappliedRounds
 from bucketlog.local.state import CopyState
-from bucketlog.local.unapplied import UnappliedRounds
 from bucketlog.protocol import encoding, frames, head, index, manifest, names, proposals, records, segments
 from bucketlog.protocol.position import Position, genesis
 from bucketlog.transfer import workspace

@@ -2,7 +2,7 @@
 
 from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout, writes_under_way
 from bucketlog.local.copy import LocalView
-from bucketlog.replica.kept import kept_copies
+from bucketlog.local.folder import kept_copies
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import read_manifest, read_part
 from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment

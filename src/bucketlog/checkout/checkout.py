@@ -16,8 +16,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.compacting import keep_compact
-from bucketlog.replica.follower import Follower
+from bucketlog.replica.follower import Follower, keep_compact
 from bucketlog.replica.replica import NOT_RESTORED, Replica
 from bucketlog.replica.restore import restore, view_at
 from bucketlog.tasks import Progress, retrieve_failure, stop

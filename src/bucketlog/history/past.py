@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout, LocalView, read_manifest
 from bucketlog.history import reading
-from bucketlog.local.digests import digest_after
 from bucketlog.local.merge import cut
 from bucketlog.local.table import Table
 from bucketlog.local.tail import with_changes
-from bucketlog.local.view import Tables
+from bucketlog.local.view import Tables, digest_after
 from bucketlog.protocol.frames import Frame, key_mark
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef

@@ -1,12 +1,14 @@
 """Moves changes down the stack: from the tail into a run, from runs into larger runs, and into the parts.
 
-Each step builds beside the live files and swaps the state, so two processes may tidy at once.
+Each step builds beside the live files and swaps the state, so two processes may compact at once.
 The lock only saves them the work. It also purges the files of what the store's history no longer holds.
 """
 
 import os
+import threading
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from typing import Final
 
@@ -16,20 +18,17 @@ from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
 from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
-from bucketlog.local.runs import (
-    first_to_merge,
-    fold_fullness,
-    is_one_runful,
-    merged_run,
-    require_digest,
-    run_of,
-    tables_digest,
-)
+from bucketlog.local.merge import Stream, merge, newest_by_key, select
 from bucketlog.local.state import CopyState
-from bucketlog.local.stopping import Stopped, raise_if_stopped
 from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
+from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
-from bucketlog.local.view import Tables
+from bucketlog.local.view import Tables, require_digest
+from bucketlog.local.workers import Stopped, raise_if_stopped, until
+from bucketlog.protocol.manifest import total_digest
+from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
+from bucketlog.tuning import Tuning
 
 _OVERDUE: Final = 4  # this far past a threshold, whoever holds the lock is taken to be stopped
 _OVERDUE_RUNS: Final = 32
@@ -38,9 +37,14 @@ _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
 _SWEEP_AGAIN_S: Final = 30.0
 _QUICK_FOLD_BYTES: Final = 16 << 20
+# A run is merged once those after it are this many times its size. Small runs cost little to merge, and slow each scan.
+_SMALL_MERGE_RATIO: Final = 2.5
+_MERGE_RATIO: Final = 7.0
 
 
 class Compactor:
+    """Says when a copy's files are due to be rewritten, and rewrites them. Its methods block."""
+
     def __init__(self, files: Files, unpin_old_files: Callable[[], object]) -> None:
         self._unpin_old_files = unpin_old_files
         self._files = files
@@ -48,17 +52,13 @@ class Compactor:
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
 
-    def _jitter(self, shelf_name: str) -> float:
-        """From 0.6 to 1, so that a fleet does not tidy in step. A shelf's name is random, and shared by processes."""
-        return 0.6 + 0.4 * int(shelf_name[:2], 16) / 255
-
     def _tail_fullness(self, state: CopyState) -> float:
         tuning = self._tuning
         return max(
             state.tail_changes / tuning.tail_changes,
             state.tail_bytes / tuning.tail_bytes,
             (state.position.round - state.base.round) / tuning.tail_rounds,
-        ) / self._jitter(state.runs)
+        ) / _jitter(state.runs)
 
     def is_due(self, state: CopyState) -> bool:
         now = self._files.env.now()
@@ -75,7 +75,7 @@ class Compactor:
         files = self._files
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)
-        try:
+        with closing(lock) if lock else nullcontext():
             if lock is None and self._tail_fullness(files.state()) < _OVERDUE:
                 return
             with suppress(Stopped):
@@ -90,9 +90,6 @@ class Compactor:
                 self.sweep()
                 if files.database.needs_checkpoint():
                     files.database.checkpoint()
-        finally:
-            if lock:
-                lock.close()
 
     def purge(self, quick: bool) -> None:
         """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later call does."""
@@ -102,7 +99,7 @@ class Compactor:
             return
         self._purge_at = files.env.now() + _SWEEP_AGAIN_S
         if state.folded_round < history_round:
-            if quick and self._tables_bytes() > _QUICK_FOLD_BYTES:
+            if quick and files.consistently(files.tables).size > _QUICK_FOLD_BYTES:
                 return
             while files.state().base.round < state.position.round:
                 raise_if_stopped(files.closed)
@@ -121,10 +118,6 @@ class Compactor:
             while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
                 raise_if_stopped(files.closed)
             self._purge_at = 0.0
-
-    def _tables_bytes(self) -> int:
-        tables = self._files.consistently(self._files.tables)
-        return sum(table.ref.size for table in (*tables.parts, *tables.runs))
 
     def _turn_to_flush(self, overdue: float) -> PoolClaim | None:
         """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores."""
@@ -158,7 +151,7 @@ class Compactor:
         runs = table_set.seal([*tables.runs, *run_of(table_set, rounds, state.base.digest, tables)])
         base = rounds.frames[-1].position(state.position.store_id)
         forget_through = min(base.round, files.database.newest_forgettable(state.position.round))
-        while (now := files.state()).shelves == state.shelves:
+        while (now := files.state()).table_sets == state.table_sets:
             left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
             if files.database.swap(now, replace(now, runs=runs, base=base, **left), forget_through=forget_through):
                 remove_tree(files.folder / DOWNLOADS)  # a copy that moves on by replay has given up that restore
@@ -166,7 +159,7 @@ class Compactor:
 
     def _compact(self, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
-        if not self._fold(state) and (first := first_to_merge(tables.runs, self._tuning)) is not None:
+        if not self._fold(state) and (first := _first_to_merge(tables.runs, self._tuning)) is not None:
             beneath = Tables(tables.parts, tables.runs[:first])
             merged = merged_run(files.new_table_set(), beneath, tables.runs[first:], files.closed)
             self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
@@ -179,19 +172,19 @@ class Compactor:
         with closing(turn):
             table_set = files.new_table_set()
             parts = fold(table_set, tables, files.closed)
-        require_digest(tables_digest(Tables(parts)), tables_digest(tables))
+        require_digest(Tables(parts).digest, tables.digest)
         self._replace_runs(state, tables.runs, [], table_set.seal(parts), state.base.round)
         return True
 
     def _turn_to_fold(self, state: CopyState, tables: Tables, is_wanted: bool) -> PoolClaim | None:
         """A fold can wait: for room to spare, and for the machine's other checkouts to finish theirs."""
         env, folder = self._files.env, self._files.folder
-        fullness = fold_fullness(tables, self._tuning) / self._jitter(state.parts)
+        fullness = _fold_fullness(tables, self._tuning) / _jitter(state.parts)
         if fullness < 1 and not is_wanted:
             return None
         self.sweep()  # a fold that was killed may have left as much again
         with disk_errors(folder):
-            if env.free_disk_bytes(folder) < 2 * sum(table.ref.size for table in (*tables.parts, *tables.runs)):
+            if env.free_disk_bytes(folder) < 2 * tables.size:
                 return None
         cache = machine_cache(env, folder) if fullness < _OVERDUE else None
         return cache.claim("fold") if cache else PoolClaim(folder, None)
@@ -207,6 +200,68 @@ class Compactor:
                 return
             table_set = files.new_table_set()
             name = table_set.seal([*new, *runs[len(old) :]])
-            while (now := files.state()).shelves == state.shelves:
+            while (now := files.state()).table_sets == state.table_sets:
                 if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
                     return
+
+
+def _jitter(set_name: str) -> float:
+    """From 0.6 to 1, so that a fleet does not compact in step. A set's name is random, and shared by processes."""
+    return 0.6 + 0.4 * int(set_name[:2], 16) / 255
+
+
+def is_one_runful(change_count: int, expanded_bytes: int, tuning: Tuning) -> bool:
+    """Whether a backlog of rounds is as much as should be sorted in memory at once."""
+    return change_count >= 2 * tuning.tail_changes or expanded_bytes >= 2 * tuning.tail_bytes
+
+
+def run_of(table_set: TableSet, rounds: Rounds, digest_before: bytes, beneath: Tables | None) -> list[Table]:
+    """The rounds' changes as a run, or as none. Given the tables that it will lie on, it may be smaller."""
+    changes = newest_by_key(rounds.changes())
+    moved = digest_bytes(int.from_bytes(rounds.frames[-1].digest) - int.from_bytes(digest_before))
+    return _write(table_set, beneath, iter([changes] if changes.keys else []), len(changes.keys), moved)
+
+
+def merged_run(table_set: TableSet, beneath: Tables, runs: Sequence[Table], stop: threading.Event) -> list[Table]:
+    stream = until(stop, merge(run.stream(b"", END) for run in runs))
+    return _write(table_set, beneath, stream, sum(run.ref.count for run in runs), total_digest(run.ref for run in runs))
+
+
+def _write(table_set: TableSet, beneath: Tables | None, stream: Stream, most_keys: int, moved: bytes) -> list[Table]:
+    needed = _without_idle_deletions(beneath, stream) if beneath else stream
+    run = write_run(table_set, needed, filter_for=most_keys, digest=moved)
+    if run is None:
+        require_digest(bytes(16), moved)
+    return [run] if run else []
+
+
+def _without_idle_deletions(beneath: Tables, stream: Stream) -> Stream:
+    """Leases and jobs come and go all day. Their deletions would slow every scan of them until the next fold."""
+    last_blocks: dict[Table, Changes] = {}
+    for batch in stream:
+        at = bisect_left(batch.keys, SYSTEM)
+        if None in batch.values[at:]:
+            system = zip(batch.keys[at:], batch.values[at:], strict=True)
+            needed = [value is not None or beneath.get(key, last_blocks) is not None for key, value in system]
+            batch = select(batch, [True] * at + needed)
+        if batch.keys:
+            yield batch
+
+
+def _first_to_merge(runs: Sequence[Table], tuning: Tuning) -> int | None:
+    """The oldest run that those after it have outgrown."""
+    newer = sum(run.ref.count for run in runs)
+    for number, run in enumerate(runs):
+        newer -= run.ref.count
+        is_small = newer + run.ref.count <= tuning.tail_changes
+        if newer >= (_SMALL_MERGE_RATIO if is_small else _MERGE_RATIO) * run.ref.count:
+            return number
+    return None
+
+
+def _fold_fullness(tables: Tables, tuning: Tuning) -> float:
+    """Reaches 1 when the runs are worth folding, by their records or by their bytes."""
+    runs, parts = [run.ref for run in tables.runs], [part.ref for part in tables.parts]
+    records = max(tuning.fold_share * sum(ref.count for ref in parts), tuning.fold_min_tails * tuning.tail_changes)
+    size = max(tuning.fold_share * sum(ref.size for ref in parts), 2 * tuning.tail_bytes)
+    return max(sum(ref.count for ref in runs) / records, sum(ref.size for ref in runs) / size)

@@ -61,7 +61,7 @@ class _ForkGate:
         while set(self._inside.values()) - {threading.get_ident()} and time.monotonic() < give_up_at:
             time.sleep(0.0005)
         connections = [connection for ref in self.connections.valuerefs() if (connection := ref())]
-        for connection in sorted(connections, key=lambda each: each.mode == "ro"):  # as in `Database.close`
+        for connection in sorted(connections, key=lambda each: each.mode == "ro"):  # as in `StateDb.close`
             connection.close()
 
     def reopen(self) -> None:

@@ -11,22 +11,20 @@ from msgspec.structs import replace
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Diverged
 from bucketlog.local.compaction import Compactor
-from bucketlog.local.digests import digest_of
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
+from bucketlog.local.folder import FOLDER_NAME, UnappliedRounds, keep_checkout
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate, merge
-from bucketlog.local.runs import require_digest, tables_digest
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
-from bucketlog.local.stopping import Stopped
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
-from bucketlog.local.unapplied import UnappliedRounds
-from bucketlog.local.view import LocalView, Tables
+from bucketlog.local.view import LocalView, Tables, digest_of, require_digest
+from bucketlog.local.workers import Stopped
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
@@ -38,8 +36,9 @@ _ROUNDS_PER_WRITE: Final = 256  # bounds how long the database's lock is held
 
 
 class LocalCopy:
+    """A prefix of the log, on disk. Given a store, it raises `Diverged` if the folder is ever found to hold another."""
+
     def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
-        """Given a store, it raises `Diverged` if the folder is ever found to hold another."""
         self.folder = folder.absolute()
         self.env = env
         self.files = Files(self.folder, env, store_id)
@@ -71,7 +70,7 @@ class LocalCopy:
         state, newest = self._database.state(), self._newest
         if state:  # a process that no longer reads must not pin old files
             self.files.release_all_but(state)
-            if newest and newest[0].shelves != state.shelves:
+            if newest and newest[0].table_sets != state.table_sets:
                 self._newest = None
         return state
 
@@ -84,13 +83,11 @@ class LocalCopy:
     def _view_of(self, state: CopyState) -> LocalView:
         newest = self._newest
         layers: Sequence[AnyLayer]
-        if newest and newest[0].shelves == state.shelves and newest[0].position.round <= state.position.round:
+        if newest and newest[0].table_sets == state.table_sets and newest[0].position.round <= state.position.round:
             tables, layers, at = newest[1].tables, newest[1].layers, newest[0].position
         else:
             tables, layers, at = self.files.tables(state), [], state.base
-        added = Rounds()
-        for rounds in self.files.tail(at, state.position):
-            added.extend(rounds)
+        added = Rounds.joined(self.files.tail(at, state.position))
         view = LocalView(state.status(self.env.boot_id()), tables, with_rounds(layers, added))
         self._newest = state, view
         return view
@@ -100,15 +97,16 @@ class LocalCopy:
     ) -> None:
         """Apply consecutive frames, but for those that another process has applied already. No record is decoded."""
         require_chained(frames)
+        last_round = frames[-1].round if frames else 0
         if guess := self._database.last_state:  # the swap itself finds out if it is stale, which saves a read
             with suppress(Corrupt, Diverged, ValueError):
                 new, rounds = self._advanced(guess, frames, attachments, confirmation)
-                if new != guess and self._database.swap(guess, new, rounds) and _holds_all(new, frames):
+                if new != guess and self._database.swap(guess, new, rounds) and new.position.round >= last_round:
                     return
         while True:
             state = self.files.state()
             new, rounds = self._advanced(state, frames, attachments, confirmation)
-            if new == state or (self._database.swap(state, new, rounds) and _holds_all(new, frames)):
+            if new == state or (self._database.swap(state, new, rounds) and new.position.round >= last_round):
                 return
 
     def _advanced(
@@ -194,11 +192,9 @@ class LocalCopy:
         """The payloads that these frames refer to; None if some are not held."""
         found: dict[str, bytes] = {}
         for frame in frames:
-            for key in frame.attachment_keys():
-                if key not in found:
-                    for rounds in self._database.rounds(frame.round - 1, frame.round):
-                        found |= rounds.attachments
-                if key not in found:
+            if not found.keys() >= (keys := set(frame.attachment_keys())):
+                found |= Rounds.joined(self._database.rounds(frame.round - 1, frame.round)).attachments
+                if not found.keys() >= keys:
                     return None
         return found
 
@@ -210,17 +206,13 @@ class LocalCopy:
     def compact(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if self._state() and not self.files.closed.is_set():
-            self._compactor.compact(quick, self._has_large_index())
+            indexed = sum(layer.indexed_count for layer in newest[1].layers) if (newest := self._newest) else 0
+            self._compactor.compact(quick, is_indexed=indexed >= self.env.tuning.tail_changes)
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""
         with suppress(Stopped):
             self._compactor.purge(quick=False)
-
-    def _has_large_index(self) -> bool:
-        newest = self._newest
-        indexed = sum(layer.indexed_count for layer in newest[1].layers) if newest else 0
-        return indexed >= self.env.tuning.tail_changes
 
     def sweep(self) -> None:
         """Delete the files that neither the state nor any view needs."""
@@ -237,18 +229,15 @@ class LocalCopy:
 
     def check_digests(self) -> None:
         """The part of `check` that opens no table. It is enough before judging, since every read checks its block."""
-        self.files.consistently(
-            lambda state: require_digest(tables_digest(self.files.tables(state)), state.base.digest)
-        )
+        self.files.consistently(lambda state: require_digest(self.files.tables(state).digest, state.base.digest))
 
-    def duplicate(self, folder: Path) -> Position:
-        """Make a second copy there, which shares this one's tables. Gives the position at which it stands."""
+    def keep(self) -> Path:
+        """Slow. Make a second checkout, which shares this one's tables and is named by its position."""
+        draft = self.files.new_table_set()  # which is swept after a crash
 
         def build(state: CopyState) -> Position:
-            tables, tail = self.files.tables(state), Rounds()
-            for rounds in self.files.tail(state.base, state.position):
-                tail.extend(rounds)
-            with closing(Files(folder, self.env)) as files:
+            tables, tail = self.files.tables(state), Rounds.joined(self.files.tail(state.base, state.position))
+            with closing(Files(draft.path / "copy" / FOLDER_NAME, self.env)) as files:
                 parts, runs = files.new_table_set().seal(tables.parts), files.new_table_set().seal(tables.runs)
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
                 files.database.create()
@@ -256,7 +245,8 @@ class LocalCopy:
                 files.database.make_durable()
             return state.position
 
-        return self.files.consistently(build)
+        position = self.files.consistently(build)
+        return keep_checkout(self.folder, draft.path / "copy", f"{position.commit}-{position.chain[:4].hex()}")
 
     def disk_bytes(self) -> int:
         """Counts a file once however many links it has, here or in the machine's cache."""
@@ -291,16 +281,12 @@ class LocalCopy:
         return parts
 
 
-def _holds_all(state: CopyState, frames: Sequence[Frame]) -> bool:
-    return not frames or state.position.round >= frames[-1].round
-
-
 def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool) -> None:
     tables = files.tables(state)
     changes = [rounds.changes() for rounds in files.tail(state.base, state.position) if recount]
     for table in *tables.parts, *tables.runs:
         table.check(thorough)
-    require_digest(tables_digest(tables), state.base.digest)
+    require_digest(tables.digest, state.base.digest)
     if thorough:
         files.database.check()
     if recount:

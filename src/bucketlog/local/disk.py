@@ -69,8 +69,15 @@ def try_lock(path: Path, *, shared: bool = False, create: bool = False) -> Descr
 
 
 def sync(path: Path) -> None:
+    """Returns once the file or folder would outlast a power cut."""
     descriptor = Descriptor(path)
     os.fsync(descriptor.number)
+    if flush_drive := getattr(fcntl, "F_FULLFSYNC", None):  # macOS's fsync stops at the drive's cache
+        try:
+            fcntl.fcntl(descriptor.number, flush_drive)
+        except OSError as error:
+            if error.errno not in (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY):  # as on a network file system
+                raise
 
 
 def replace_file(path: Path, content: bytes, writer: str, *, durable: bool = False) -> None:

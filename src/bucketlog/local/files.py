@@ -11,7 +11,7 @@ from bucketlog.local.disk import damaged
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
 from bucketlog.local.table import Table
-from bucketlog.local.table_set import TableSet, open_shelf, sweep
+from bucketlog.local.table_set import TableSet, open_table_set, sweep
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
 from bucketlog.protocol.position import Position
@@ -20,6 +20,8 @@ T = TypeVar("T")
 
 
 class Files:
+    """A copy's database and table sets. Any thread may use it."""
+
     def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
         self.folder = folder
         self.env = env
@@ -46,20 +48,19 @@ class Files:
                 return read(state)
             except Corrupt:
                 before, state = state, self.state()
-                if state.shelves == before.shelves:
+                if state.table_sets == before.table_sets:
                     self._open = {}
                     raise
 
     def tables(self, state: CopyState) -> Tables:
         known = self._open
-        self._open = opened = {
-            name: known[name] if name in known else open_shelf(self.folder, name, self.env) for name in state.shelves
-        }
-        return Tables(opened[state.parts], opened[state.runs])
+        parts, runs = (known[n] if n in known else open_table_set(self.folder, n, self.env) for n in state.table_sets)
+        self._open = {state.parts: parts, state.runs: runs}
+        return Tables(parts, runs)
 
     def release_all_but(self, state: CopyState) -> None:
-        if self._open and (*self._open,) != state.shelves:
-            self._open = {name: tables for name, tables in self._open.items() if name in state.shelves}
+        if self._open and (*self._open,) != state.table_sets:
+            self._open = {name: tables for name, tables in self._open.items() if name in state.table_sets}
 
     def tail(self, after: Position, through: Position) -> Iterator[Rounds]:
         """Every round between two positions, with its attachments."""
@@ -79,4 +80,4 @@ class Files:
 
     def sweep(self) -> bool:
         """False if some old files are still in use."""
-        return sweep(self.folder, lambda: self.state().shelves, self.database.make_durable)
+        return sweep(self.folder, lambda: self.state().table_sets, self.database.make_durable)

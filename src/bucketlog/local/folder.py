@@ -1,4 +1,4 @@
-"""The `.bucketlog` folder, and the note in it that names the store."""
+"""The `.bucketlog` folder, and the notes in it: which store it belongs to, and which saved rounds it still lacks."""
 
 import os
 import stat
@@ -9,10 +9,11 @@ from pathlib import Path
 import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
-from bucketlog.local.disk import disk_errors, replace_file
+from bucketlog.local.disk import disk_errors, entries, replace_file, sync
 
 FOLDER_NAME = ".bucketlog"
 _NOTE_NAME = "store.json"
+_KEPT = "kept"
 
 
 class Membership(msgspec.Struct, frozen=True):
@@ -72,6 +73,28 @@ def set_folder_aside(folder: Path) -> Path:
     return aside
 
 
+def kept_copies(folder: Path) -> list[Path]:
+    """Copies that were replaced with no proof that the log has all their writes. Each can be read as a checkout."""
+    return entries(folder / _KEPT)
+
+
+def keep_checkout(folder: Path, copy: Path, name: str) -> Path:
+    """Move `copy` among the kept copies, unless a retry or another process has put one there under this name."""
+    if membership := read_membership(folder):
+        write_membership(copy / FOLDER_NAME, membership, "new")
+    path = folder / _KEPT / name
+    with disk_errors(path):
+        path.parent.mkdir(exist_ok=True)
+        try:
+            copy.rename(path)
+        except OSError:
+            if not path.is_dir():
+                raise
+        for each in path, path.parent, folder:
+            sync(each)
+    return path
+
+
 def _make_folder(folder: Path) -> None:
     """For its owner alone, unless it is inside a folder that hands its group down."""
     if not folder.is_dir():
@@ -96,3 +119,34 @@ def write_membership(folder: Path, membership: Membership, token: str) -> None:
         replace_file(folder / _NOTE_NAME, msgspec.json.encode(membership), token, durable=True)
     except OSError as error:
         raise DiskError(f"Cannot write to {folder}: {error}. Fix that, then run `bucketlog join` again.") from error
+
+
+class UnappliedRounds:
+    """Rounds that a process of this checkout has saved, but could not apply to the local copy.
+
+    They keep its other processes from answering without that write. Each is an empty file, which a full disk can take.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder / "owed"
+        self._name = str(self._folder)
+
+    def add(self, round: int) -> None:
+        for _ in range(2):  # a reader may remove the folder between the two steps
+            with suppress(OSError):
+                self._folder.mkdir(exist_ok=True)
+                (self._folder / str(round)).touch()
+                return
+
+    def reach_past(self, round: int) -> bool:
+        """Also forgets those up to `round`. With none, it costs one system call."""
+        if not os.access(self._name, os.F_OK):
+            return False
+        for path in entries(self._folder):
+            if path.name.isdecimal() and int(path.name) > round:
+                return True
+            with suppress(OSError):
+                path.unlink()
+        with suppress(OSError):
+            self._folder.rmdir()
+        return False

@@ -80,10 +80,7 @@ def in_step(streams: Iterable[Stream], reverse: bool = False) -> Iterator[list[C
     """What each stream has in one range of keys after another, in the order of the streams."""
     sources = [_Source(stream, reverse) for stream in streams]
     while sources := [source for source in sources if source.refill()]:
-        if reverse:
-            bound = max(source.held.keys[0] for source in sources)
-        else:
-            bound = min(source.held.keys[-1] for source in sources)
+        bound = max(each.held.keys[0] for each in sources) if reverse else min(each.held.keys[-1] for each in sources)
         pieces = [source.take_through(bound) for source in sources]
         yield [piece for piece in pieces if piece.keys]
 

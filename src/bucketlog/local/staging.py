@@ -7,17 +7,15 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
+from bucketlog.local.compaction import is_one_runful, run_of
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.digests import digest_after
 from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
 from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
-from bucketlog.local.runs import is_one_runful, run_of, tables_digest
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
-from bucketlog.local.state_db import EVERY_ROUND
 from bucketlog.local.table import Table, has_checksum
 from bucketlog.local.table_set import SHELVES
 from bucketlog.local.tail import Rounds
-from bucketlog.local.view import LocalView, Tables
+from bucketlog.local.view import LocalView, Tables, digest_after
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
@@ -38,7 +36,7 @@ class StagedCopy:
             raise _bad_snapshot()
         self.position = snapshot.position
         self._snapshot_round = snapshot.position.round
-        self._parts_shelf, self._runs_shelf = self._files.new_table_set(), self._files.new_table_set()
+        self._part_set, self._run_set = self._files.new_table_set(), self._files.new_table_set()
         self._parts: dict[PartRef, Table] = {}
         self._runs: list[Table] = []
         self._digest = total_digest(self.wanted)  # of the parts and runs
@@ -54,9 +52,9 @@ class StagedCopy:
                 self._held = {part.ref.content: part for part in self._files.tables(state).parts}
 
     def _sources(self, ref: PartRef) -> list[tuple[Path, PartRef]]:
-        """Where this machine may hold the part: in a pool, on any shelf, or as other bytes with the same records."""
+        """Where this machine may hold the part: in a pool or table set, or as other bytes with the same records."""
         folders = [*(pool.folder for pool in self._pools), *entries(self._local.folder / SHELVES)]
-        sources = [(folder / ref.checksum.hex(), ref) for folder in folders if folder != self._parts_shelf.path]
+        sources = [(folder / ref.checksum.hex(), ref) for folder in folders if folder != self._part_set.path]
         if twin := self._held.get(ref.content):
             sources.append((twin.path, twin.ref))
         return [(path, found) for path, found in sources if path.exists()]
@@ -70,7 +68,7 @@ class StagedCopy:
         """Take the part from this machine, if a file here passes its checksum."""
         with disk_errors(self._local.folder):
             for source, found in self._sources(ref):
-                target = self._parts_shelf.path_of(found)
+                target = self._part_set.path_of(found)
                 with suppress(OSError):
                     link(source, target)
                     if has_checksum(target, found):
@@ -83,7 +81,7 @@ class StagedCopy:
 
     def save(self, ref: PartRef, data: bytes) -> None:
         """`data` must have passed its checksum."""
-        path = self._parts_shelf.path_of(ref)
+        path = self._part_set.path_of(ref)
         require_room(self._local.env, self._local.folder, len(data))
         with disk_errors(path):
             path.write_bytes(data)
@@ -95,7 +93,7 @@ class StagedCopy:
             sync(self._parts[ref].path)
 
     def _accept(self, ref: PartRef, found: PartRef) -> None:
-        self._parts[ref] = table = Table(self._parts_shelf, found)
+        self._parts[ref] = table = Table(self._part_set, found)
         if found is ref:
             for pool in self._pools:
                 pool.offer(table.path, ref)
@@ -131,7 +129,7 @@ class StagedCopy:
 
     def _flush(self) -> None:
         if self._backlog.frames:
-            self._runs += run_of(self._runs_shelf, self._backlog, self._digest, None)
+            self._runs += run_of(self._run_set, self._backlog, self._digest, None)
             self._digest = self._backlog.frames[-1].digest
         self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
 
@@ -141,7 +139,7 @@ class StagedCopy:
             raise _bad_snapshot()
         self._flush()
         tables = self._tables()
-        if tables_digest(tables) != self.position.digest:
+        if tables.digest != self.position.digest:
             raise _bad_snapshot()
         return LocalView(CopyStatus(self.position, "", None), tables)
 
@@ -159,18 +157,17 @@ class StagedCopy:
         """
         database, boot_id, tables = self._files.database, self._local.env.boot_id(), self.view().tables
         recent = max(self._recent, list(inline), key=len)
-        shelves = self._parts_shelf.seal(tables.parts), self._runs_shelf.seal(tables.runs)
+        names = self._part_set.seal(tables.parts), self._run_set.seal(tables.runs)
         while True:
             held = self._readable_state(repair)
-            state, later = CopyState(self.position, *shelves, self.position), Rounds()
+            state, later = CopyState(self.position, *names, self.position), Rounds()
             if held and (held.position.commit, held.position.round) >= (self.position.commit, self.position.round):
                 if held.position.round == self.position.round and held.position != self.position:
                     raise self._local.diverged(self.position.round)
                 if not repair:
                     return False
                 try:  # rounds that arrived during the repair are carried over
-                    for rounds in self._files.tail(self.position, held.position):
-                        later.extend(rounds)
+                    later = Rounds.joined(self._files.tail(self.position, held.position))
                 except Corrupt:
                     return False
                 if any(frame.is_reset for frame in later.frames):
@@ -183,11 +180,7 @@ class StagedCopy:
             added = Rounds([*recent, *later.frames], later.attachments)
             state = state.confirmed(confirmation, boot_id)
             may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
-            if (
-                database.swap_or_replace(held, state, added)
-                if may_replace
-                else database.swap(held, state, added, EVERY_ROUND)
-            ):
+            if database.restart(held, state, added, may_replace=may_replace):
                 database.make_durable()
                 return True
 

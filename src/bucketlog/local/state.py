@@ -34,7 +34,7 @@ class CopyStatus(Struct, frozen=True):
 
 class CopyState(Struct, frozen=True, array_like=True, gc=False):
     position: Position
-    parts: str  # the names of two shelves
+    parts: str  # the names of two table sets
     runs: str
     base: Position  # where those tables stand; the rounds after it are the tail
     tail_changes: int = 0
@@ -48,7 +48,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     history_round: int = 0  # how far they should reach: where the store's history begins
 
     @property
-    def shelves(self) -> tuple[str, str]:
+    def table_sets(self) -> tuple[str, str]:
         return self.parts, self.runs
 
     def status(self, boot_id: str) -> CopyStatus:

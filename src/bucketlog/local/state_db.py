@@ -23,8 +23,8 @@ from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, 
 from bucketlog.protocol.frames import decode_frames
 
 STATE_FOLDER: Final = "state"
-EVERY_ROUND: Final = 1 << 62
 
+_EVERY_ROUND: Final = 1 << 62
 _FILE: Final = "state.db"
 _NEVER_RESTORED: Final = b"never restored"
 _SPARE_PAGES: Final = 4096  # more than a tail leaves behind
@@ -57,6 +57,8 @@ def _encode(state: CopyState | None) -> bytes:
 
 
 class StateDb:
+    """A copy's state and its newest rounds, which change together or not at all."""
+
     def __init__(self, folder: Path, env: Environment, store_id: bytes | None = None) -> None:
         self._store_id = store_id
         self._folder = folder
@@ -77,23 +79,24 @@ class StateDb:
         if not self.path.exists():
             self._install(lambda: not self.path.exists())
 
-    def swap_or_replace(self, expected: CopyState | None, state: CopyState, added: Rounds) -> bool:
-        """Like a `swap` that forgets every round, except that a damaged database is replaced whole."""
-        if self._is_damaged() and self._install(self._is_damaged, state, added):
+    def restart(self, expected: CopyState | None, state: CopyState, added: Rounds, *, may_replace: bool) -> bool:
+        """A `swap` that forgets every round. With `may_replace`, a damaged database is replaced whole."""
+        if may_replace and self._is_damaged() and self._install(self._is_damaged, state, added):
             return True
-        attempt = partial(self.swap, expected, state, added, EVERY_ROUND)
+        attempt = partial(self.swap, expected, state, added, _EVERY_ROUND)
+
+        def still_fails() -> bool:
+            with suppress(Corrupt):
+                attempt()
+                return False
+            return True
+
         try:
             return attempt()
         except Corrupt:  # SQLite's own check misses some damage that a write meets
-            return self._install(lambda: self._fails(attempt), state, added)
-
-    @staticmethod
-    def _fails(write: Callable[[], object]) -> bool:
-        try:
-            write()
-        except Corrupt:
-            return True
-        return False
+            if not may_replace:
+                raise
+            return self._install(still_fails, state, added)
 
     def _install(
         self, is_needed: Callable[[], bool], state: CopyState | None = None, added: Rounds | None = None
@@ -129,7 +132,7 @@ class StateDb:
     def check(self) -> None:
         if self._is_damaged():
             raise damaged(f"{self.path} is malformed")
-        for _ in self.rounds(0, EVERY_ROUND):
+        for _ in self.rounds(0, _EVERY_ROUND):
             pass
 
     def _is_damaged(self) -> bool:
@@ -182,14 +185,8 @@ class StateDb:
                 attachments = wrap(Kind.LOCAL_STATE, last.chain, NO_LINEAGE, pack(_Attachments(added.attachments)))
         require_room(self._env, self._folder, len(data) + len(frames) + len(attachments))
         last_data, last_state = self._decoded
-        row = (
-            last_data if last_state is expected else _encode(expected),
-            data,
-            forget_through,
-            last_round,
-            frames,
-            attachments,
-        )
+        expected_data = last_data if last_state is expected else _encode(expected)
+        row = expected_data, data, forget_through, last_round, frames, attachments
         if self._writer.run("INSERT INTO swap VALUES (?, ?, ?, ?, ?, ?)", row) is None:
             # A reader's cached page can hide damage that the writer meets. Retrying would then never end.
             self._reader.forget_pages()
@@ -219,11 +216,8 @@ class StateDb:
             if not isinstance(data, bytes) or not isinstance(attachments, bytes | None):
                 raise Corrupt("a round has the wrong type")
             frames = decode_frames(data)
-            if not attachments:
-                return Rounds(frames)
-            return Rounds(
-                frames, unpack(unwrap(Kind.LOCAL_STATE, frames[-1].chain, attachments), _Attachments).payloads
-            )
+            packed = attachments and unwrap(Kind.LOCAL_STATE, frames[-1].chain, attachments)
+            return Rounds(frames, unpack(packed, _Attachments).payloads if packed else {})
         except Corrupt as error:
             raise damaged(f"{self.path}: {error}") from error
 

@@ -9,17 +9,18 @@ import errno
 import os
 import struct
 import weakref
+from array import array
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from hashlib import file_digest
 from pathlib import Path
-from typing import Final, Protocol
+from typing import Final, Protocol, TypeAlias
 
 from msgspec import Struct
-from xxhash import xxh3_64_intdigest, xxh3_128
+from xxhash import xxh3_64_intdigest, xxh3_128, xxh32_intdigest
 
 from bucketlog.errors import Error
-from bucketlog.local.bloom import PASSES_ALL, Words
 from bucketlog.local.disk import Descriptor, damaged, unusable
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, cut
@@ -33,7 +34,12 @@ POINTER: Final = struct.Struct("<QIQ")  # offset, size, checksum
 _MAX_OPEN_FILES: Final = 192
 _BATCH_RECORDS: Final = 1024
 _BATCH_BYTES: Final = 256 << 10
-_HASH_CHUNK_BYTES: Final = 256 << 10
+_PASSES_ALL: Final = b"\xff" * 4
+_KEYS_PER_WORD: Final = 2
+_MASK_SHIFT: Final = 22
+_MASKS: Final = [1 << low | 1 << high | 1 << (13 * low + 7 * high + 5) % 32 for low in range(32) for high in range(32)]
+
+Words: TypeAlias = "memoryview[int]"
 
 
 class IndexPage(Struct, array_like=True, gc=False):
@@ -47,11 +53,8 @@ class IndexPage(Struct, array_like=True, gc=False):
 
 
 def has_checksum(path: Path, ref: PartRef) -> bool:
-    hasher = xxh3_128()
     with path.open("rb", buffering=0) as file:
-        while chunk := file.read(_HASH_CHUNK_BYTES):
-            hasher.update(chunk)
-    return hasher.digest() == ref.checksum
+        return file_digest(file, xxh3_128).digest() == ref.checksum
 
 
 class Holder(Protocol):
@@ -64,6 +67,8 @@ _opened: deque[weakref.ref["Table"]] = deque()
 
 
 class Table:
+    """Opens its file when it is first read, and raises `Corrupt` for any byte that fails its checksum."""
+
     def __init__(self, holder: Holder, ref: PartRef) -> None:
         self.ref = ref
         self._holder = holder
@@ -104,7 +109,7 @@ class Table:
 
     @lazy
     def filter(self) -> Words:
-        return memoryview(self._follow(self.root.filter) if self.root.filter else PASSES_ALL).cast("I")
+        return memoryview(self._follow(self.root.filter) if self.root.filter else _PASSES_ALL).cast("I")
 
     def _decode(self, expanded: bytes) -> Changes:
         block = unpack(expanded, Changes)
@@ -172,3 +177,22 @@ class Table:
         if xxh3_128(data).digest() != self.ref.checksum:
             raise damaged(f"{self.path} fails its checksum")
         return data
+
+
+class FilterBuilder:
+    """A Bloom filter, which spares a `get` the runs that lack its key. Each key sets three bits of one 32-bit word."""
+
+    def __init__(self, most_keys: int) -> None:
+        self.words = array("I", bytes(4 * (most_keys // _KEYS_PER_WORD + 1)))
+
+    def add(self, keys: Iterable[bytes]) -> None:
+        words, size = self.words, len(self.words)
+        for hash in map(xxh32_intdigest, keys):
+            words[hash % size] |= _MASKS[hash >> _MASK_SHIFT]
+
+
+def passing(filters: Iterable[Words], key: bytes) -> list[int]:
+    """The numbers of the filters that may have been given this key."""
+    hash = xxh32_intdigest(key)
+    mask = _MASKS[hash >> _MASK_SHIFT]
+    return [number for number, words in enumerate(filters) if words[hash % len(words)] & mask == mask]

@@ -1,7 +1,7 @@
-"""A shelf is a folder of tables. Shelves share tables by hard links, so the file system counts the references.
+"""A table set is a folder of tables. Sets share tables by hard links, so the file system counts the references.
 
-Two locks keep a shelf: its builder's, on the folder, and its readers', on its list. A sweeper takes the
-readers' lock only once the shelf can never be current again, so a stopped sweeper blocks no reader.
+Two locks keep a set: its builder's, on the folder, and its readers', on its list. A sweeper takes the
+readers' lock only once the set can never be current again, so a stopped sweeper blocks no reader.
 """
 
 import os
@@ -15,17 +15,8 @@ from msgspec import Struct
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
-from bucketlog.local.disk import (
-    Descriptor,
-    damaged,
-    disk_errors,
-    entries,
-    link,
-    remove_tree,
-    require_room,
-    sync,
-    try_lock,
-)
+from bucketlog.local import disk
+from bucketlog.local.disk import Descriptor, damaged, disk_errors, entries, remove_tree, try_lock
 from bucketlog.local.table import Table
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
@@ -39,7 +30,7 @@ class _List(Struct, array_like=True):
 
 
 class TableSet:
-    """`Shelf(path, env)` takes no lock: it is for a worker whose parent holds the shelf."""
+    """`TableSet(path, env)` takes no lock: it is for a worker whose parent holds the set."""
 
     def __init__(self, path: Path, env: Environment, lock: Descriptor | None = None) -> None:
         self.path = path
@@ -49,7 +40,7 @@ class TableSet:
 
     @classmethod
     def create(cls, folder: Path, env: Environment) -> "TableSet":
-        """An empty shelf. Unless it is sealed, it is deleted once neither it nor its tables are referenced."""
+        """An empty set. Unless it is sealed, it is deleted once neither it nor its tables are referenced."""
         with disk_errors(folder):
             while True:
                 path = folder / SHELVES / env.random.randbytes(16).hex()
@@ -65,12 +56,12 @@ class TableSet:
         return self.path / ref.checksum.hex()
 
     def take(self, tables: Iterable[Table]) -> list[Table]:
-        """The same tables, held by this shelf."""
+        """The same tables, held by this set."""
         taken = []
         for table in tables:
             try:
                 with suppress(FileExistsError):
-                    link(table.path, self.path_of(table.ref))
+                    disk.link(table.path, self.path_of(table.ref))
             except OSError as error:
                 raise table.failure(error) from error
             taken.append(Table(self, table.ref))
@@ -81,14 +72,14 @@ class TableSet:
         held = {table.path for table in self.take(tables)}
         listing = _List([table.ref for table in tables])
         data = wrap(Kind.LOCAL_STATE, bytes.fromhex(self.path.name), NO_LINEAGE, pack(listing))
-        require_room(self.env, self.path, len(data))
+        disk.require_room(self.env, self.path, len(data))
         with disk_errors(self.path):
             for path in entries(self.path):
                 if path not in held:
                     path.unlink()
             (self.path / _LIST).write_bytes(data)
             for path in *entries(self.path), self.path, self.path.parent:
-                sync(path)
+                disk.sync(path)
         self._cancel_removal()
         return self.path.name
 
@@ -98,8 +89,8 @@ def _remove_own(path: Path, pid: int) -> None:
         remove_tree(path)
 
 
-def open_shelf(folder: Path, name: str, env: Environment) -> list[Table]:
-    """A sealed shelf's tables, pinned while any is referenced. `Corrupt` may only mean that the state has moved on."""
+def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
+    """A sealed set's tables, pinned while any is referenced. `Corrupt` may only mean that the state has moved on."""
     path = folder / SHELVES / name / _LIST
     with disk_errors(path):
         try:
@@ -122,7 +113,7 @@ def has_sealed_table_set(folder: Path) -> bool:
 
 
 def sweep(folder: Path, current: Callable[[], Collection[str]], make_durable: Callable[[], None]) -> bool:
-    """Delete the shelves that are neither current nor locked. False if a lock kept one."""
+    """Delete the sets that are neither current nor locked. False if a lock kept one."""
     clean = True
     for path in entries(folder / SHELVES):
         if path.name in current():

@@ -10,10 +10,9 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest, xxh3_128
 from zstandard import ZstdCompressor
 
-from bucketlog.local.bloom import FilterBuilder
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import Stream, concatenate, cut
-from bucketlog.local.table import MAGIC, POINTER, IndexPage, Table
+from bucketlog.local.table import MAGIC, POINTER, FilterBuilder, IndexPage, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.manifest import PartRef
@@ -82,7 +81,7 @@ def _encode(records: Changes, compressor: ZstdCompressor, hashed: bool) -> Itera
 
 class _File:
     def __init__(self, table_set: TableSet) -> None:
-        self._shelf = table_set
+        self._table_set = table_set
         self._hasher = xxh3_128()
         self._buffer = bytearray(MAGIC)
         self.path = table_set.path / f"{table_set.env.random.randbytes(8).hex()}.partial"
@@ -99,7 +98,7 @@ class _File:
 
     def flush(self) -> bytes:
         """Returns the checksum so far."""
-        require_room(self._shelf.env, self._shelf.path, len(self._buffer))
+        require_room(self._table_set.env, self._table_set.path, len(self._buffer))
         with self.path.open("ab") as file:
             file.write(self._buffer)
         self._hasher.update(self._buffer)

@@ -30,6 +30,13 @@ class Rounds(Struct):
     def of(cls, frames: Sequence[Frame], attachments: Mapping[str, bytes]) -> "Rounds":
         return cls(list(frames), {key: attachments[key] for frame in frames for key in frame.attachment_keys()})
 
+    @classmethod
+    def joined(cls, batches: Iterable["Rounds"]) -> "Rounds":
+        joined = cls()
+        for batch in batches:
+            joined.extend(batch)
+        return joined
+
     def extend(self, later: "Rounds") -> None:
         self.frames += later.frames
         self.attachments |= later.attachments
@@ -148,8 +155,7 @@ def with_rounds(layers: Iterable[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
     if stack and isinstance(top := stack[-1], LazyLayer):
         stack.pop()
         if isinstance(contents := top.contents, Rounds):
-            joined = Rounds(contents.frames + rounds.frames, contents.attachments | rounds.attachments)
-            return [*stack, LazyLayer(joined, top.spent)]
+            return [*stack, LazyLayer(Rounds.joined([contents, rounds]), top.spent)]
         entries = contents.entries
         while stack and isinstance(below := stack[-1], Layer) and len(below.entries) <= 2 * len(entries):
             entries = below.entries | entries

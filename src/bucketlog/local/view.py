@@ -5,13 +5,15 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, starmap
 from typing import cast
 
-from bucketlog.local.bloom import Words, passing
+from bucketlog.local.disk import damaged
 from bucketlog.local.lazy import lazy
-from bucketlog.local.merge import Stream, merge, without_deletions
+from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
 from bucketlog.local.state import CopyStatus
-from bucketlog.local.table import Table
+from bucketlog.local.table import Table, Words, passing
+from bucketlog.local.table_writer import records_digest
 from bucketlog.local.tail import AnyLayer
-from bucketlog.protocol.records import Changes, Entry, Row
+from bucketlog.protocol.manifest import total_digest
+from bucketlog.protocol.records import END, Changes, Entry, Row, digest_bytes, record_hash
 
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
 
@@ -23,6 +25,14 @@ class Tables:
         self.parts = parts
         self.runs = runs
         self._firsts = [part.ref.first for part in parts]
+
+    @property
+    def digest(self) -> bytes:
+        return total_digest(table.ref for table in (*self.parts, *self.runs))
+
+    @property
+    def size(self) -> int:
+        return sum(table.ref.size for table in (*self.parts, *self.runs))
 
     @lazy
     def _filters(self) -> list[Words]:
@@ -89,3 +99,23 @@ class LocalView:
 
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Row]:
         return cast(Iterator[Row], chain.from_iterable(starmap(zip, self.batches(start, end, reverse))))
+
+
+def digest_of(view: LocalView) -> bytes:
+    """The state digest, from the records themselves. Slow: it reads every one."""
+    return digest_bytes(sum(map(records_digest, view.stream(b"", END))))
+
+
+def digest_after(view: LocalView, digest_before: bytes, changes: Changes) -> bytes:
+    """What the digest becomes when the changes are applied to the view's records."""
+    total, changes = int.from_bytes(digest_before), newest_by_key(changes)
+    olds = view.get_many(changes.keys)
+    for key, value, version, old in zip(changes.keys, changes.values, changes.versions, olds, strict=True):
+        total += 0 if value is None else record_hash(key, value, version)
+        total -= record_hash(key, *old) if old else 0
+    return digest_bytes(total)
+
+
+def require_digest(found: bytes, expected: bytes) -> None:
+    if found != expected:
+        raise damaged("its records do not add up to the log's digest")

@@ -1,4 +1,4 @@
-"""`head`, the one object that orders anything: a front, the newest frames (newest first), and the index.
+"""`head`, the one object that orders anything: a header, the newest frames (newest first), and the index.
 
 Any leading range of it can be checked by itself, so a poll reads only as much as it lacks.
 """
@@ -97,7 +97,7 @@ class HeadBytes:
                 if frame.round <= after_round + 1:
                     break
         if frames and frames[0].position(self.header.position.store_id) != self.header.position:
-            raise Corrupt("head's newest round is not the one that its front names")
+            raise Corrupt("head's newest round is not the one that its header names")
         frames.reverse()
         require_chained(frames)
         return frames
@@ -109,5 +109,5 @@ class HeadBytes:
         first_inline = head.frames[0].round if head.frames else position.round + 1
         agrees = index.snapshots and self.header in (header := head.header(), replace(header, history_round=0))
         if not agrees or first_inline > index.sealed_through + 1:
-            raise Corrupt("head's front, rounds and index do not agree")
+            raise Corrupt("head's header, rounds and index do not agree")
         return head

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient, logger
@@ -22,10 +22,12 @@ _CHECK_BEAT_S = 0.25
 
 
 class CatchUp:
+    """Applies rounds, and replaces a copy only once nothing in it can be lost."""
+
     def __init__(self, client: BucketClient, local: LocalCopy) -> None:
         self._client = client
         self._local = local
-        self._tailfuls = 0.0  # applied by this catch-up since it last tidied
+        self._tailfuls = 0.0  # applied by this catch-up since it last compacted
         self.left_uncompacted = False  # it made runs, and did not merge them
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
@@ -62,15 +64,8 @@ class CatchUp:
     async def restore(self, head: Head, confirmation: Confirmation, *, repair: bool = False) -> None:
         from bucketlog.replica.restore import restore
 
-        await restore(
-            self._client,
-            self._local,
-            head,
-            confirmation,
-            repair=repair,
-            progress=self.progress,
-            limit_bytes_per_s=self.limit_bytes_per_s,
-        )
+        client, local, progress, limit = self._client, self._local, self.progress, self.limit_bytes_per_s
+        await restore(client, local, head, confirmation, repair=repair, progress=progress, limit_bytes_per_s=limit)
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
         """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
@@ -79,11 +74,8 @@ class CatchUp:
         if not is_damaged:
             await self._require_own_digest()
         if not await self._is_remembered(held, head):
-            try:
+            with suppress(Corrupt) if is_damaged else nullcontext():
                 await self.keep_copy()
-            except Corrupt:
-                if not is_damaged:
-                    raise
 
     async def is_proven_prefix(self, held: Position, head: Head) -> bool:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
@@ -109,9 +101,7 @@ class CatchUp:
         return bool(is_prefix)
 
     async def keep_copy(self) -> None:
-        from bucketlog.replica.kept import keep_copy
-
-        path = await self._client.env.offload(partial(keep_copy, self._local))
+        path = await self._client.env.offload(self._local.keep)
         logger.warning(
             "This checkout is too old to compare with the log, so its records are kept in %s before it catches up. "
             "Unless the bucket has lost writes, you can delete that folder.",

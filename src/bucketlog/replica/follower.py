@@ -1,16 +1,18 @@
-"""Polls `head` in the background, within the fleet's budget.
+"""What an open checkout does in the background: it polls `head` within the fleet's budget, and compacts its copy.
 
 S3 has no priorities, so polls must leave room for renewals and for the combiner. They slow down when the fleet
 is large (`head` gives the pace), when requests fail, and when nobody is reading this checkout.
 """
 
+import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
-from bucketlog.bucket.client import logger
+from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.environment import Environment
-from bucketlog.errors import Error
+from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal
@@ -19,9 +21,14 @@ _QUICK_RETRIES_S = 0.05, 0.4
 _NEW_PACE_FACTOR = 1.1
 _LARGE_FLEET_PACE_S = 2.0
 _MOST_PACES_BEHIND = 2.5
+_LONGEST_WAIT_S = 8.0, 30.0
+_LOOK_AGAIN_S = 2.0, 5.0
+_RETRY_S = 10.0
 
 
 class Follower:
+    """Decides when the replica polls, and knows whether anybody is reading."""
+
     def __init__(self, replica: Replica, local: LocalCopy, env: Environment) -> None:
         self._replica = replica
         self._local = local
@@ -103,3 +110,34 @@ class Follower:
         except Error:  # the poll will meet it too, and report it
             status = None
         return status.confirmed_at if status and status.confirmed_at is not None else -math.inf
+
+
+async def keep_compact(
+    local: LocalCopy, replica: Replica, client: BucketClient, note_damage: Callable[[Corrupt], None]
+) -> None:
+    """A burst fills every checkout's tail at once, just when the fleet has no CPU to spare. So this waits for calm.
+
+    In a burst that goes on it does only what cannot wait, each checkout at a different moment.
+    """
+    env = client.env
+
+    def is_crowded() -> bool:
+        return replica.header is not None and replica.header.is_crowded(client.time(), env.tuning)
+
+    is_unfinished = False
+    while True:
+        await replica.changed.wait()
+        try:
+            is_owed = is_unfinished or replica.catch_up.left_uncompacted
+            if replica.is_damaged or not (local.needs_compacting() or (is_owed and not is_crowded())):
+                continue
+            give_up_at = env.now() + env.random.uniform(*_LONGEST_WAIT_S)
+            while (is_unfinished or is_crowded()) and env.now() < give_up_at:
+                await asyncio.sleep(env.random.uniform(*_LOOK_AGAIN_S))
+            is_unfinished, replica.catch_up.left_uncompacted = is_crowded(), False
+            await env.offload(partial(local.compact, quick=is_unfinished))
+        except Corrupt as error:
+            note_damage(error)
+        except Error as error:
+            logger.warning("could not compact the local copy: %s", error)
+            await asyncio.sleep(_RETRY_S)

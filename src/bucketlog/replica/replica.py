@@ -82,6 +82,7 @@ class Replica:
                 await asyncio.sleep(backoff_s(self._env, failures, first_s=0.1))
 
     async def whole_head(self) -> Head:
+        """Like `sync`, giving all of that head."""
         await self.sync(whole=True)
         if self.head is None:
             raise RuntimeError("a whole sync left no head")
@@ -127,8 +128,7 @@ class Replica:
         """Batches of the rounds in (after, through], which must have been seen; from the bucket if not held."""
         failures = 0
         while after < through:
-            held = self._held_rounds(after)
-            if held := [frame for frame in held if frame.round <= through]:
+            if held := [frame for frame in self._held_rounds(after) if frame.round <= through]:
                 after = held[-1].round
                 yield held
                 continue

@@ -70,21 +70,12 @@ async def restore(
     await offload(local.sweep)
 
 
-async def view_at(
-    client: BucketClient,
-    local: LocalCopy,
-    head: Head,
-    snapshot: SnapshotRef,
-    round: int,
-    *,
-    progress: Progress | None = None,
-    limit_bytes_per_s: float | None = None,
-) -> LocalView:
+async def view_at(client: BucketClient, local: LocalCopy, head: Head, snapshot: SnapshotRef, round: int) -> LocalView:
     """The records after `round`, built beside the live copy from a snapshot with no later reset before that round.
 
     Its files are deleted once the view is no longer referenced.
     """
-    stage = await _stage(client, local, head, snapshot, round, progress, limit_bytes_per_s)
+    stage = await _stage(client, local, head, snapshot, round)
     view = await client.env.offload(stage.view)
     await client.env.offload(stage.release_downloads)
     return view
@@ -96,8 +87,8 @@ async def _stage(
     head: Head,
     snapshot: SnapshotRef,
     through: int | None,
-    progress: Progress | None,
-    limit_bytes_per_s: float | None,
+    progress: Progress | None = None,
+    limit_bytes_per_s: float | None = None,
 ) -> StagedCopy:
     offload = client.env.offload
     manifest = await read_manifest(client, snapshot)

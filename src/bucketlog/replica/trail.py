@@ -40,9 +40,8 @@ class Stretch(Struct, frozen=True, array_like=True):
 
     def then(self, later: "Stretch") -> "Stretch":
         """`later` must start at one of these rounds."""
-        return Stretch(
-            self.first_round, self.marks[: (later.first_round - self.first_round) * _MARK_BYTES] + later.marks
-        )
+        earlier = self.marks[: (later.first_round - self.first_round) * _MARK_BYTES]
+        return Stretch(self.first_round, earlier + later.marks)
 
 
 class _Trail(Struct, array_like=True):

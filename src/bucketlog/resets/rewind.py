@@ -10,9 +10,9 @@ from bucketlog.errors import Corrupt
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
 from bucketlog.local.merge import select
-from bucketlog.local.stopping import until
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
+from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef

@@ -7,7 +7,7 @@ from itertools import pairwise
 from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
 from bucketlog.errors import Corrupt, Unavailable, without_advice
-from bucketlog.local.digests import digest_of
+from bucketlog.local.view import digest_of
 from bucketlog.protocol.frames import Frame, attachment_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef

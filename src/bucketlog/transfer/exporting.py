@@ -12,8 +12,8 @@ from msgspec import json
 
 from bucketlog.environment import Environment
 from bucketlog.local.disk import disk_errors, sync
-from bucketlog.local.stopping import raise_if_stopped
 from bucketlog.local.view import Columns
+from bucketlog.local.workers import raise_if_stopped
 
 _ESCAPED: Final = bytes(range(32)) + b'"\\'
 _GZIP_LEVEL: Final = 1  # higher levels take several times as long as the export itself

@@ -13,9 +13,8 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
 from bucketlog.local.merge import concatenate, merge
-from bucketlog.local.stopping import Stopped
 from bucketlog.local.table import Table
-from bucketlog.local.workers import worker_count
+from bucketlog.local.workers import Stopped, worker_count
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, MAX_COMMIT_RECORDS
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.frames import Decision

@@ -9,10 +9,10 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.local.merge import Stream, in_step, overlay
-from bucketlog.local.stopping import raise_if_stopped, until
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
+from bucketlog.local.workers import raise_if_stopped, until
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes
 from bucketlog.transfer.csv_rows import CsvRows

@@ -17,7 +17,7 @@ from typing import IO, Any, Final
 from msgspec import Struct
 
 from bucketlog.errors import InvalidInput
-from bucketlog.local.stopping import raise_if_stopped
+from bucketlog.local.workers import raise_if_stopped
 from bucketlog.protocol.documents import MAX_VALUE_BYTES
 
 File = str | os.PathLike[str] | IO[bytes]

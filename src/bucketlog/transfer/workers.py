@@ -16,9 +16,8 @@ from msgspec import Struct
 from bucketlog.environment import Environment, write_all
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors
-from bucketlog.local.stopping import raise_if_stopped
 from bucketlog.local.table_set import TableSet
-from bucketlog.local.workers import give_way, start_worker, worker_died
+from bucketlog.local.workers import give_way, raise_if_stopped, start_worker, worker_died
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.transfer.sorting import Job, Run, refs_of
 from bucketlog.transfer.source import BadLine
@@ -141,7 +140,3 @@ def _main(folder: Path) -> None:
         del order
         with suppress(BrokenPipeError):
             _send(sys.stdout.fileno(), pack(reply))
-
-
-if __name__ == "__main__":
-    _main(Path(sys.argv[1]))
