@@ -206,8 +206,7 @@ class LocalCopy:
     def compact(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if self._state() and not self.files.closed.is_set():
-            indexed = sum(layer.indexed_count for layer in newest[1].layers) if (newest := self._newest) else 0
-            self._compactor.compact(quick, is_indexed=indexed >= self.env.tuning.tail_changes)
+            self._compactor.compact(quick, _indexed_count(self._newest) >= self.env.tuning.tail_changes)
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""
@@ -279,6 +278,10 @@ class LocalCopy:
         if not imported:
             require_digest(total_digest(part.ref for part in parts), view.position.digest)
         return parts
+
+
+def _indexed_count(newest: tuple[CopyState, LocalView] | None) -> int:
+    return sum(layer.indexed_count for layer in newest[1].layers) if newest else 0
 
 
 def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool) -> None:
