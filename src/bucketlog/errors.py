@@ -6,6 +6,11 @@ class Error(Exception):
 
     exit_code = 1
 
+    def __init__(self, problem: str = "", *, advice: str = "") -> None:
+        super().__init__(f"{problem}. {advice}" if advice else problem)
+        self.problem = problem.removesuffix(".")  # alone, for a message that has its own next step
+        self.advice = advice
+
 
 class InvalidInput(Error, ValueError):
     """The request is malformed or past a limit. Nothing was written."""
@@ -87,8 +92,3 @@ class DiskError(Error):
 
 class HistoryGone(Error):
     """The commits asked for are older than the history that the bucket keeps."""
-
-
-def without_advice(error: BaseException) -> str:
-    """What happened, for a message that has its own next step."""
-    return str(error).partition(". Run")[0].partition(". Try")[0]

@@ -17,7 +17,7 @@ from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.environment import Environment
-from bucketlog.errors import Error, InvalidInput, Unfinished, without_advice
+from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
 from bucketlog.protocol.documents import is_number, require_message
@@ -47,9 +47,7 @@ async def init_async(
             return Position.of(await join_store(client, folder))
         except Error as error:
             advice = f"Run `bucketlog join {url}` to finish."
-            raise Unfinished(
-                f"The store was created, but not its checkout: {without_advice(error)}. {advice}"
-            ) from error
+            raise Unfinished(f"The store was created, but not its checkout: {error.problem}. {advice}") from error
 
 
 async def join_async(

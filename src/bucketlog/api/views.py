@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
 from bucketlog.api.results import Record
 from bucketlog.checkout import LocalView
-from bucketlog.errors import Corrupt, Error, without_advice
+from bucketlog.errors import Corrupt, Error
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
 
@@ -137,7 +137,7 @@ class View:
 
     def _damaged(self, error: Corrupt) -> Corrupt:
         self._note_damage(error)
-        return Corrupt(f"{without_advice(error)}. It will be repaired from the bucket: read again.")
+        return Corrupt(f"{error.problem}. It will be repaired from the bucket: read again.")
 
     def __enter__(self) -> Self:
         return self

@@ -1,6 +1,7 @@
-"""Patient requests for immutable objects: each is retried until it gives evidence, or time runs out."""
+"""Patient requests: the one way to retry, the one rule for believing a denial, and whole objects on top of them."""
 
 import asyncio
+import enum
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
@@ -13,66 +14,24 @@ from bucketlog.errors import Corrupt, Unavailable
 
 T = TypeVar("T")
 
-DENIALS_TO_BELIEVE = 4
-_REQUEST_TIMEOUT_S = 5.0
-_FIRST_PAUSE_S = 0.02
-_LONGEST_PAUSE_S = 1.0
-
 REQUEST_TIMEOUT_S = 5.0
 _LONGEST_TIMEOUT_S = 8.0
 _MISSES_BEFORE_REPLANNING = 2
 _DAMAGED_READS_BEFORE_GIVING_UP = 4
 _REMEMBERED_KEYS = 10_000
+_LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behind a timeout
+_DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _DELETE_BATCH_KEYS = 1000
 
 logger = logging.getLogger("bucketlog")
 
 
-def backoff_s(env: Environment, failures: int, *, first_s: float = 0.05, longest_s: float = 4.0) -> float:
-    """Jittered, so that a fleet that failed together does not return together."""
-    return _doubled_s(failures, first_s, longest_s) * env.random.uniform(0.5, 1.0)
-
-
-def _doubled_s(failures: int, first_s: float, longest_s: float) -> float:
-    return min(longest_s, first_s * 2.0 ** min(failures - 1, 20))
-
-
-class Patience:
-    """Repeats requests until one deadline."""
-
-    def __init__(self, env: Environment, timeout_s: float) -> None:
-        self._env = env
-        self._deadline = env.now() + timeout_s
-        self._longest_request_s = min(_REQUEST_TIMEOUT_S, timeout_s / 3)
-
-    def left_s(self) -> float:
-        return self._deadline - self._env.now()
-
-    def request_timeout_s(self) -> float:
-        return max(0.05, min(self._longest_request_s, self.left_s()))
-
-    async def ask(
-        self, request: Callable[[float], Awaitable[T | Unknown]], accept: Callable[[Unknown], bool] = lambda _: False
-    ) -> T | Unknown:
-        """Evidence, an accepted `Unknown`, a repeated denial, or the last failure when time is up."""
-        failures = denials = 0
-        while True:
-            answer = await request(self.request_timeout_s())
-            if not isinstance(answer, Unknown) or accept(answer):
-                return answer
-            denials = denials + 1 if answer.hint is Hint.DENIED else 0
-            failures += 1
-            if denials == DENIALS_TO_BELIEVE or self.left_s() <= _doubled_s(failures, _FIRST_PAUSE_S, _LONGEST_PAUSE_S):
-                return answer
-            await asyncio.sleep(backoff_s(self._env, failures, first_s=_FIRST_PAUSE_S, longest_s=_LONGEST_PAUSE_S))
-
-
 class Missing(Unavailable):
     """An object seems to be gone. That proves nothing, but a newer `head` may no longer need it."""
 
-    def __init__(self, message: str, key: str = "") -> None:
-        super().__init__(message)
+    def __init__(self, problem: str, key: str = "", *, advice: str = "") -> None:
+        super().__init__(problem, advice=advice)
         self.key = key
 
 
@@ -80,21 +39,69 @@ class DamagedObject(Corrupt):
     """An object keeps failing its checksum. That is no reason to doubt the local copy."""
 
 
-class Denials:
-    """Watches the failures from now on. Credentials that never worked are not worth a whole timeout."""
+class Action(enum.Enum):
+    """What a policy may allow or deny by itself."""
 
-    def __init__(self, client: "BucketClient") -> None:
-        self._client = client
+    READ = enum.auto()
+    LIST = enum.auto()
+    WRITE = enum.auto()
+    DELETE = enum.auto()
+    PROBE = enum.auto()  # asks whether writing is allowed now, so a denial is an answer and is not waited out
+    COMMIT = enum.auto()
+
+
+class Deadline:
+    """When a piece of work is to be given up."""
+
+    def __init__(self, env: Environment, timeout_s: float) -> None:
+        self._env = env
+        self._at = env.now() + timeout_s
+        self._longest_request_s = min(REQUEST_TIMEOUT_S, timeout_s / 3)
+
+    def left_s(self) -> float:
+        return max(0.0, self._at - self._env.now())
+
+    def request_timeout_s(self) -> float:
+        return min(self._longest_request_s, max(_LAST_TIMEOUT_S, self.left_s()))
+
+
+class Retry:
+    """Counts failures in a row. Pauses double, and are jittered, so a fleet that failed together returns apart."""
+
+    def __init__(self, env: Environment) -> None:
+        self._env = env
+        self.failures = 0
+
+    def reset(self) -> None:
+        self.failures = 0
+
+    def next_pause_s(self, first_s: float = 0.05, longest_s: float = 4.0) -> float:
+        """Count a failure, for a caller that has its own way to wait."""
+        self.failures += 1
+        return min(longest_s, first_s * 2.0 ** min(self.failures - 1, 20)) * self._env.random.uniform(0.5, 1.0)
+
+    async def pause(self, first_s: float = 0.05, longest_s: float = 4.0) -> None:
+        await asyncio.sleep(self.next_pause_s(first_s, longest_s))
+
+
+class Denials:
+    """Watches the failures from now on. Credentials that have never allowed an action are not worth a whole timeout."""
+
+    def __init__(self, client: "BucketClient", action: Action) -> None:
+        self._client, self._action = client, action
         self._began_at, self._failures, self._denials = client.env.now(), client.failures, client.denials
 
     @property
     def are_lasting(self) -> bool:
         client = self._client
-        is_only_denied = client.failures - self._failures == client.denials - self._denials >= DENIALS_TO_BELIEVE
-        return is_only_denied and client.env.now() - self._began_at >= _DENIED_FOR_S
+        is_only_denied = client.failures - self._failures == client.denials - self._denials >= _DENIALS_TO_BELIEVE
+        may_pass = self._action in client.allowed or client.env.now() - self._began_at < _DENIED_FOR_S
+        return is_only_denied and (self._action is Action.PROBE or not may_pass)
 
 
 class BucketClient:
+    """A bucket, with what this process has learnt of it: its clock, its latency, its failures and what it allows."""
+
     def __init__(self, bucket: Bucket, env: Environment, patience_s: float) -> None:
         self.bucket = bucket
         self.env = env
@@ -102,7 +109,7 @@ class BucketClient:
         self.patience_s = patience_s  # how long one object may keep failing
         self.progress = 0  # grows with each new object read: a catch-up is not given up while it does
         self._read_keys: set[str] = set()
-        self._verbs_that_worked: set[str] = set()
+        self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
         self.failures = self.denials = 0
         self.last_failure: Unknown | None = None
@@ -137,26 +144,46 @@ class BucketClient:
 
     def unavailable(self, what: str) -> Unavailable:
         advice = "Check the AWS credentials and their permissions" if self.was_denied else "Try again"
-        return Unavailable(f"Could not {what}{self.reason()}. {advice}, or run `bucketlog doctor`.")
+        return Unavailable(f"Could not {what}{self.reason()}", advice=f"{advice}, or run `bucketlog doctor`.")
 
     def nothing_written(self, what: str = "reach the log") -> Unavailable:
         """Only for a write that is proven not to have landed."""
-        return Unavailable(f"Nothing was written. {self.unavailable(what)}")
+        cause = self.unavailable(what)
+        return Unavailable(f"Nothing was written. {cause.problem}", advice=cause.advice)
 
     def reason(self) -> str:
         return f" ({self.last_failure.detail})" if self.last_failure is not None else " (no answer in time)"
 
-    async def until_answered(self, what: str, attempt: Callable[[], Awaitable[T | Unknown]]) -> T:
-        """Repeat a request until it gives evidence."""
-        give_up_at = self.env.now() + self.patience_s
-        failures, denials, verb = 0, Denials(self), what.partition(" ")[0]
-        while isinstance(answer := await attempt(), Unknown):
+    async def ask(
+        self,
+        action: Action,
+        request: Callable[[float], Awaitable[T | Unknown]],
+        deadline: Deadline,
+        accept: Callable[[Unknown], bool] = lambda _: False,
+        what: str = "reach the bucket",
+    ) -> T | Unknown:
+        """Repeat `request`, which is given its timeout, until it gives evidence or a failure that `accept` allows.
+
+        Otherwise the last failure comes back, once the deadline has passed or the denials are lasting.
+        """
+        retry, denials = Retry(self.env), Denials(self, action)
+        while isinstance(answer := await request(deadline.request_timeout_s()), Unknown):
+            if accept(answer):
+                return answer
             self.note_failure(what, answer)
-            failures += 1
-            if self.env.now() >= give_up_at or (verb not in self._verbs_that_worked and denials.are_lasting):
-                raise self.unavailable(what)
-            await asyncio.sleep(backoff_s(self.env, failures))
-        self._verbs_that_worked.add(verb)
+            if not deadline.left_s() or denials.are_lasting:
+                return answer
+            await asyncio.sleep(min(retry.next_pause_s(), deadline.left_s()))
+        self.allowed.add(action)
+        return answer
+
+    async def until_answered(self, action: Action, what: str, attempt: Callable[[], Awaitable[T | Unknown]]) -> T:
+        """Evidence, or `Unavailable` once patience has run out."""
+        answer: T | Unknown = await self.ask(
+            action, lambda _: attempt(), Deadline(self.env, self.patience_s), what=what
+        )
+        if isinstance(answer, Unknown):
+            raise self.unavailable(what)
         return answer
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
@@ -172,18 +199,20 @@ class BucketClient:
                 except Corrupt as error:
                     damaged += 1
                     if damaged >= _DAMAGED_READS_BEFORE_GIVING_UP and await self.is_the_object(key, reply):
-                        message = f"{key} is damaged in the bucket: {error}. Run `bucketlog verify`."
-                        raise DamagedObject(message) from error
+                        problem = f"{key} is damaged in the bucket: {error}"
+                        raise DamagedObject(problem, advice="Run `bucketlog verify`.") from error
                     return Unknown(Hint.FAILED, f"{key}: {error}")
             if not isinstance(reply, Unknown):
                 return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for")
             misses += reply.hint is Hint.MISSING or reply.code == "AccessDenied"  # S3 may hide a missing key
             if misses >= _MISSES_BEFORE_REPLANNING:
                 self.note_failure(f"read {key}", reply)
-                raise Missing(f"Could not read {key} ({reply.detail}). Try again, or run `bucketlog verify`.", key)
+                raise Missing(
+                    f"Could not read {key} ({reply.detail})", key, advice="Try again, or run `bucketlog verify`."
+                )
             return reply
 
-        result = await self.until_answered(f"read {key}", attempt)
+        result = await self.until_answered(Action.READ, f"read {key}", attempt)
         if len(self._read_keys) > _REMEMBERED_KEYS:
             self._read_keys.clear()
         self.progress += key not in self._read_keys
@@ -209,7 +238,7 @@ class BucketClient:
                     return Stored(found.etag)
             return reply
 
-        await self.until_answered(f"upload {key}", attempt)
+        await self.until_answered(Action.WRITE, f"upload {key}", attempt)
 
     async def page(self, prefix: str, after: str, token: str | None, timeout_s: float) -> Page | Unknown:
         page = await self.bucket.list(prefix, after=after, token=token, timeout_s=timeout_s)
@@ -224,7 +253,7 @@ class BucketClient:
             return await self.page(prefix, after, token, REQUEST_TIMEOUT_S)
 
         while True:
-            page = await self.until_answered(f"list {self.bucket.url}/{prefix}", attempt)
+            page = await self.until_answered(Action.LIST, f"list {self.bucket.url}/{prefix}", attempt)
             yield page.entries
             if (token := page.next_token) is None:
                 return
@@ -236,4 +265,6 @@ class BucketClient:
     async def delete(self, keys: Sequence[str]) -> None:
         for start in range(0, len(keys), _DELETE_BATCH_KEYS):
             batch = keys[start : start + _DELETE_BATCH_KEYS]
-            await self.until_answered("delete objects", partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S))
+            await self.until_answered(
+                Action.DELETE, "delete objects", partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S)
+            )

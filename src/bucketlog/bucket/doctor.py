@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Mapping
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import Patience
+from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
@@ -77,12 +77,15 @@ class _Examination:
     def __init__(self, bucket: S3Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
         self._env = env
-        self._patience = Patience(env, timeout_s)
+        self._ask = BucketClient(bucket, env, timeout_s).ask
+        self._deadline = Deadline(env, timeout_s)
 
     async def findings(self) -> AsyncIterator[Diagnosis]:
         bucket = self._bucket
-        listing = await Patience(self._env, min(self._patience.left_s(), _FIRST_CONTACT_S)).ask(
+        listing = await self._ask(
+            Action.LIST,
             lambda wait_s: bucket.list("head", timeout_s=wait_s),
+            Deadline(self._env, min(self._deadline.left_s(), _FIRST_CONTACT_S)),
             accept=lambda failure: failure.code == "BadCertificate",
         )
         if isinstance(listing, Unknown) and not _is_forbidden(listing):
@@ -108,8 +111,10 @@ class _Examination:
         return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
 
     async def _read(self) -> Diagnosis:
-        head = await self._patience.ask(
+        head = await self._ask(
+            Action.READ,
             lambda wait_s: self._bucket.get("head", timeout_s=wait_s, length=1),
+            self._deadline,
             accept=lambda failure: failure.hint is Hint.MISSING,
         )
         if not isinstance(head, Unknown):
@@ -123,15 +128,19 @@ class _Examination:
 
     async def _write(self) -> AsyncIterator[Diagnosis]:
         key = f"probe/{self._env.random.getrandbits(96):024x}"
-        written = await self._patience.ask(
+        written = await self._ask(
+            Action.PROBE,
             lambda wait_s: self._bucket.put(key, b"doctor", replaces=CREATE, timeout_s=wait_s),
+            self._deadline,
             accept=lambda failure: failure.status in (412, 501),  # an earlier try landed; the probe explains a 501
         )
         if isinstance(written, Unknown) and _is_forbidden(written):
             summary = "The credentials may not write, so a checkout that uses them is read-only."
             yield Diagnosis("write", Severity.OK, summary, f"Writing needs s3:PutObject. {_SEE_POLICIES}")
             return
-        deleted = await self._patience.ask(lambda wait_s: self._bucket.delete([key], timeout_s=wait_s))
+        deleted = await self._ask(
+            Action.DELETE, lambda wait_s: self._bucket.delete([key], timeout_s=wait_s), self._deadline
+        )
         if isinstance(written, Unknown) and written.status not in (412, 501):
             yield _missing_permission("write", "s3:PutObject", written)
             return
@@ -140,7 +149,7 @@ class _Examination:
         else:
             yield Diagnosis("write", Severity.OK, "The credentials may write and delete.")
         try:
-            await require_conditional_writes(self._bucket, self._env, self._patience.left_s())
+            await require_conditional_writes(self._bucket, self._env, self._deadline.left_s())
         except JoinRefused as error:
             yield Diagnosis("conditions", Severity.ERROR, str(error), "Do not write to this store.")
         except Unavailable as error:
@@ -153,19 +162,20 @@ class _Examination:
     async def _versioning(self) -> Diagnosis:
         prefix = self._bucket.location.prefix
         advice = f"Give {self._bucket.url} a lifecycle rule that expires noncurrent versions; docs/storage.md has one."
-        versioned = await self._patience.ask(
-            lambda wait_s: self._bucket.is_versioned(timeout_s=wait_s), accept=_is_unsupported
+        versioned = await self._ask(
+            Action.READ, lambda wait_s: self._bucket.is_versioned(timeout_s=wait_s), self._deadline, accept=_is_hidden
         )
         if isinstance(versioned, Unknown):
-            # Read-only credentials are not meant to see the bucket's configuration.
-            severity = Severity.OK if _is_forbidden(versioned) or _is_unsupported(versioned) else Severity.WARNING
+            severity = Severity.OK if _is_hidden(versioned) else Severity.WARNING
             summary = f"Not checked: the bucket's versioning cannot be read ({versioned.detail})."
             return Diagnosis("versioning", severity, summary, f"If it is on: {advice}")
         if not versioned:
             return Diagnosis("versioning", Severity.OK, "The bucket keeps no old versions.")
-        covered = await self._patience.ask(
+        covered = await self._ask(
+            Action.READ,
             lambda wait_s: self._bucket.version_expiry_prefixes(timeout_s=wait_s),
-            accept=lambda failure: failure.code == "NoSuchLifecycleConfiguration" or _is_unsupported(failure),
+            self._deadline,
+            accept=lambda failure: failure.code == "NoSuchLifecycleConfiguration" or _is_hidden(failure),
         )
         if isinstance(covered, Unknown) and covered.code != "NoSuchLifecycleConfiguration":
             summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({covered.detail})."
@@ -191,8 +201,9 @@ def _is_forbidden(failure: Unknown) -> bool:
     return failure.code == "AccessDenied"
 
 
-def _is_unsupported(failure: Unknown) -> bool:
-    return failure.status in (405, 501)
+def _is_hidden(failure: Unknown) -> bool:
+    """Read-only credentials are not meant to see the bucket's configuration, and some servers have none."""
+    return _is_forbidden(failure) or failure.status in (405, 501)
 
 
 def _missing_permission(check: str, action: str, failure: Unknown) -> Diagnosis:

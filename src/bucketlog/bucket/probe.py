@@ -4,9 +4,10 @@ Each body is unique, and only evidence convicts a server: a forbidden write conf
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from bucketlog.bucket.client import Patience
+from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.replies import REPLICATED
 from bucketlog.environment import Environment
@@ -22,22 +23,22 @@ _CLEANUP_TIMEOUT_S = 3.0
 async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float) -> None:
     """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time."""
     probe = _Probe(bucket, env, timeout_s)
+    clean_up_s = min(timeout_s, _CLEANUP_TIMEOUT_S)
     try:
         await probe.run()
+        clean_up_s = _CLEANUP_TIMEOUT_S
     except asyncio.CancelledError:
-        await probe.clean_up(timeout_s=0.5)
+        clean_up_s = 0.5
         raise
-    except (JoinRefused, Unavailable):
-        await probe.clean_up(min(timeout_s, _CLEANUP_TIMEOUT_S))
-        raise
-    await probe.clean_up(_CLEANUP_TIMEOUT_S)
+    finally:
+        await probe.clean_up(clean_up_s)
 
 
 class _Probe:
     def __init__(self, bucket: Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
-        self._env = env
-        self._patience = Patience(env, timeout_s)
+        self._client = BucketClient(bucket, env, timeout_s)
+        self._deadline = Deadline(env, timeout_s)
         self._folder = f"probe/{env.random.getrandbits(96):024x}"
         self._keys = [f"{self._folder}/{number}" for number in range(RACES)]
         self._bodies_made = 0
@@ -55,7 +56,8 @@ class _Probe:
 
     async def clean_up(self, timeout_s: float) -> None:
         if self._may_have_written:
-            await Patience(self._env, timeout_s).ask(lambda wait_s: self._bucket.delete(self._keys, timeout_s=wait_s))
+            deadline = Deadline(self._client.env, timeout_s)
+            await self._client.ask(Action.DELETE, lambda s: self._bucket.delete(self._keys, timeout_s=s), deadline)
 
     async def _race(self, key: str, current: Fetched | None) -> Fetched:
         """Racers all replace `current` until one is read back. At most one may ever win."""
@@ -74,8 +76,10 @@ class _Probe:
             failures = [answer for answer in answers if isinstance(answer, Unknown)]
             if not winners and not any(failure.hint is Hint.RACED for failure in failures):
                 return failures[0]
-            found = await self._patience.ask(
+            found = await self._client.ask(
+                Action.READ,
                 lambda wait_s: self._read(key, sent, current, wait_s),
+                self._deadline,
                 accept=lambda failure: failure.hint is Hint.MISSING and not winners,
             )
             if isinstance(found, Unknown):
@@ -84,7 +88,7 @@ class _Probe:
                 raise self._unsafe(f"lost a write that it had confirmed under {condition}")
             return found if found.body in sent else failures[0]
 
-        return self._settled(await self._patience.ask(attempt))
+        return await self._settle(Action.WRITE, attempt)
 
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
@@ -95,13 +99,13 @@ class _Probe:
         return Unknown(Hint.FAILED, "a read returned bytes that were never written")
 
     async def _expect_refusal(self, key: str, replaces: str, flaw: str) -> None:
-        answer = await self._patience.ask(
-            lambda wait_s: self._put(key, self._new_body(), replaces, wait_s), accept=_is_refusal
-        )
-        if isinstance(answer, Stored):
-            raise self._unsafe(flaw)
-        if not _is_refusal(answer):
-            self._settled(answer)
+        async def attempt(wait_s: float) -> Unknown | None:
+            answer = await self._put(key, self._new_body(), replaces, wait_s)
+            if isinstance(answer, Stored):
+                raise self._unsafe(flaw)
+            return None if answer.status == 412 else answer
+
+        await self._settle(Action.WRITE, attempt)
 
     async def _check_reads(self, key: str, outdated: Fetched, current: Fetched) -> None:
         async def read(unless_etag: str, start: int, length: int, want: Fetched | NotModified, flaw: str) -> None:
@@ -117,7 +121,7 @@ class _Probe:
                     raise self._unsafe(flaw)
                 return Unknown(Hint.FAILED, "a read returned the wrong bytes")
 
-            self._settled(await self._patience.ask(attempt))
+            await self._settle(Action.READ, attempt)
 
         whole = len(current.body) + 100
         middle = Fetched(current.body[5:25], current.etag, current.object_size)
@@ -136,7 +140,8 @@ class _Probe:
         self._bodies_made += 1
         return f"{self._bodies_made:08} bucketlog {self._folder}".encode()
 
-    def _settled(self, answer: T | Unknown) -> T:
+    async def _settle(self, action: Action, attempt: Callable[[float], Awaitable[T | Unknown]]) -> T:
+        answer: T | Unknown = await self._client.ask(action, attempt, self._deadline)
         if isinstance(answer, Unknown):
             raise Unavailable(
                 f"Could not check that {self._bucket.url} enforces conditional writes: {answer.detail}. "
@@ -149,7 +154,3 @@ class _Probe:
             f"The server of {self._bucket.url} {flaw}. Saved writes could be lost there. "
             "Use Amazon S3, MinIO or another server that enforces conditional requests."
         )
-
-
-def _is_refusal(failure: Unknown) -> bool:
-    return failure.status == 412

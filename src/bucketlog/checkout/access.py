@@ -4,7 +4,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.bucket.client import BucketClient, Patience
+from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.protocol import names
 
@@ -27,13 +27,14 @@ class WriteAccess:
     async def require(self) -> None:
         """Tests with an object that nothing depends on. Raises `Unavailable` if that is denied again and again."""
         client = self._client
-        reply = await Patience(client.env, client.patience_s).ask(
+        reply = await client.ask(
+            Action.PROBE,
             lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=CREATE, timeout_s=wait_s),
+            Deadline(client.env, client.patience_s),
             accept=lambda failure: failure.hint is not Hint.DENIED,
         )
         if isinstance(reply, Stored) or reply.hint is Hint.RACED:
             with suppress(OSError):
                 self._note.unlink()
         elif reply.hint is Hint.DENIED:
-            client.note_failure("write", reply)
             raise client.nothing_written(f"write to {client.bucket.url}")

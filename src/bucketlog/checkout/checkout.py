@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.checkout.access import WriteAccess
-from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable, without_advice
+from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadHeader
@@ -209,7 +209,7 @@ class Checkout:
         if isinstance(error, DamagedObject):
             return
         if not self._replica.is_damaged:
-            logger.warning("%s. It will be repaired from the bucket.", without_advice(error))
+            logger.warning("%s. It will be repaired from the bucket.", error.problem)
         self._replica.is_damaged = True
 
     async def commit(self, request: Request, fences: Sequence[Fence] = (), timeout_s: float | None = None) -> Decision:

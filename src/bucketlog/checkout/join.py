@@ -5,7 +5,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Missing
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout.checkout import Checkout
@@ -45,7 +45,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
         return reply
 
     try:
-        await client.until_answered(f"create {url}", attempt)
+        await client.until_answered(Action.WRITE, f"create {url}", attempt)
     except Unavailable as error:
         if not may_have_landed:
             raise
@@ -143,7 +143,7 @@ async def _spot_check_conditions(client: BucketClient) -> bool:
         return reply.hint if reply.status in (403, 412) else reply
 
     def refusal(replaces: str) -> Awaitable[Hint | None]:
-        return client.until_answered("test conditional writes", partial(attempt, replaces))
+        return client.until_answered(Action.PROBE, "test conditional writes", partial(attempt, replaces))
 
     second_create = await refusal(CREATE) or await refusal(CREATE)  # the first may land fairly
     if second_create is Hint.DENIED:
@@ -170,7 +170,7 @@ async def _bucket_position(client: BucketClient) -> Position:
             )
         return found
 
-    return await client.until_answered(f"read {client.bucket.url}", attempt)
+    return await client.until_answered(Action.READ, f"read {client.bucket.url}", attempt)
 
 
 async def _try_position(client: BucketClient) -> Position | Unknown:

@@ -1,11 +1,10 @@
 """The change feed: every change after a commit, in order, with no gap or repeat."""
 
-import asyncio
 import math
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 
-from bucketlog.bucket.client import backoff_s, logger
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading
@@ -61,7 +60,7 @@ class Feed:
             head = await self._checkout.head()
             reading.require_made(head, self._commit)
             self._find_place(head)
-        failures, is_lost = 0, False
+        retry, is_lost = Retry(self._checkout.env), False
         while self._commit < self._through:
             try:
                 if is_lost:  # the rounds that are gone may have held no commit, or be the gap before a recovery
@@ -70,7 +69,8 @@ class Feed:
                     if self._round <= lost_at:
                         raise reading.history_gone(head, self._commit + 1)
                 is_lost = False
-                newest, failures = await self._checkout.wait_for_round(self._round), 0
+                newest = await self._checkout.wait_for_round(self._round)
+                retry.reset()
                 async with aclosing(self._read(newest.round)) as batches:
                     async for batch in batches:
                         yield batch
@@ -78,8 +78,7 @@ class Feed:
                 is_lost = True
             except Unavailable as error:
                 logger.warning("the change feed is waiting for the bucket: %s", error)
-                failures += 1
-                await asyncio.sleep(backoff_s(self._checkout.env, failures, first_s=1))
+                await retry.pause(first_s=1)
 
     def _find_place(self, head: Head) -> None:
         self._round, self._chain, self._is_placed = reading.round_before(head, self._commit + 1), None, True

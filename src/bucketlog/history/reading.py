@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.bucket.client import Missing, backoff_s
+from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout, list_rounds, read_attachments, read_manifest, read_part
 from bucketlog.errors import Corrupt, HistoryGone, InvalidInput
 from bucketlog.local.disk import disk_errors, require_room
@@ -25,12 +25,13 @@ _ROUNDS_PER_TURN = 256
 
 async def replanning(checkout: Checkout, work: Callable[[Head], Awaitable[T]], head: Head | None = None) -> T:
     """Run `work` again on a newer head whenever an object that it needs seems to be gone."""
-    for failures in range(1, _REPLANS):
+    retry = Retry(checkout.env)
+    while retry.failures < _REPLANS - 1:
         try:
             return await work(head or await checkout.head())
         except Missing:
             head = None
-            await asyncio.sleep(backoff_s(checkout.env, failures))
+            await retry.pause()
     return await work(await checkout.head())
 
 

@@ -5,7 +5,6 @@ watcher closed the grant, but nobody has started the job since. Every commit her
 they were read, so of two that race, or of one whose outcome is unknown and the next, at most one lands.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Final, TypeVar
@@ -13,7 +12,7 @@ from typing import Final, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import backoff_s
+from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
@@ -172,9 +171,8 @@ class Custody:
         return None
 
     async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:
-        failures = 0
+        retry = Retry(self._checkout.env)
         while True:
             with suppress(*_PASSING_TROUBLES, also):
                 return await step()
-            failures += 1
-            await asyncio.sleep(backoff_s(self._checkout.env, failures, longest_s=_LONGEST_PAUSE_S))
+            await retry.pause(longest_s=_LONGEST_PAUSE_S)

@@ -12,14 +12,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import dropwhile
 from pathlib import Path
 from typing import Final
 
-from bucketlog.bucket.client import backoff_s
+from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
@@ -59,7 +58,7 @@ class Readiness:
         self._definitions = definitions
         self._reporter = reporter
         self._reasons = reporter.report.cannot_start
-        self._failures = Counter[str]()
+        self._retries: dict[str, Retry] = {}
         self._aside_until: dict[str, float] = {}
         self._all_skills = self.skills = skills
 
@@ -75,9 +74,8 @@ class Readiness:
         if self._reasons.get(name) != reason:
             self._reporter.warn(f"This runner cannot start {name!r}, and leaves those jobs to others. {reason}")
         self._reasons[name] = reason
-        self._failures[name] += 1
         env, was_aside = self._checkout.env, name in self._aside_until
-        wait_s = backoff_s(env, self._failures[name], first_s=_FIRST_LOOK_S, longest_s=_LONGEST_LOOK_S)
+        wait_s = self._retries.setdefault(name, Retry(env)).next_pause_s(_FIRST_LOOK_S, _LONGEST_LOOK_S)
         self._aside_until[name] = env.now() + wait_s
         if not was_aside:
             self._update_skills()
@@ -85,7 +83,7 @@ class Readiness:
     def note_ran(self, name: str) -> None:
         if name not in self._aside_until:
             self._reasons.pop(name, None)
-            del self._failures[name]
+            del self._retries[name]
 
     async def look_again(self) -> None:
         for name, until in list(self._aside_until.items()):

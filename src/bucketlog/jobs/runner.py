@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
 
-from bucketlog.bucket.client import backoff_s
+from bucketlog.bucket.client import Retry
 from bucketlog.checkout import CLOSED, Checkout, LocalView, crowd_delay_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger, output
@@ -262,10 +262,10 @@ class Runner:
             await work(*arguments)
         except Conflict as conflict:
             is_recovering = conflict.key == show_key(RECOVERY)
-            await asyncio.sleep(backoff_s(self._env, 1, first_s=4.0 if is_recovering else 0.1))
+            await Retry(self._env).pause(first_s=4.0 if is_recovering else 0.1)
         except (Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError) as error:
             self._reporter.warn(str(error))
-            await asyncio.sleep(backoff_s(self._env, 1, first_s=2.0))
+            await Retry(self._env).pause(first_s=2.0)
         except Exception as error:
             self._failure = error
         finally:

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from msgspec.structs import asdict
 
-from bucketlog.bucket.client import backoff_s, logger
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases import grants
@@ -172,7 +172,7 @@ class _Contender:
         self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
 
     async def acquire(self, wait_s: float) -> HeldLease:
-        give_up_at, tries = self._env.now() + wait_s, 0
+        give_up_at, retry = self._env.now() + wait_s, Retry(self._env)
         while True:
             for fence in self._fences:
                 fence.check()
@@ -188,8 +188,7 @@ class _Contender:
             except (Unavailable, OutcomeUnknown):
                 if not self._is_worth_retrying(give_up_at):
                     raise
-            tries += 1
-            await self._pause(tries, give_up_at)
+            await self._pause(retry, give_up_at)
 
     async def _is_worth_watching(self) -> bool:
         """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
@@ -266,9 +265,9 @@ class _Contender:
             f"Wait for it, or try again: it can be taken {grant.ttl_s:g} s after its holder is seen to stop."
         )
 
-    async def _pause(self, tries: int, give_up_at: float) -> None:
+    async def _pause(self, retry: Retry, give_up_at: float) -> None:
         """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
         header = self._checkout.health.header
-        pause_s = backoff_s(self._env, tries, first_s=0.1, longest_s=header.poll_s if header else 1.0)
+        pause_s = retry.next_pause_s(first_s=0.1, longest_s=header.poll_s if header else 1.0)
         due_in_s = [at - self._env.now() for at in (self._look_at, give_up_at)]
         await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

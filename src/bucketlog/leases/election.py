@@ -9,7 +9,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Retry
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
@@ -42,7 +42,7 @@ class SweeperElection:
         self._env = checkout.env
         self._rank = checkout.env.random.random()
         self._place: float | None = None  # in line; None while seated or asking for a seat
-        self._failures = 0
+        self._retry = Retry(checkout.env)
         self.is_seated = False
         self.was_failing = False  # just before its last check
         self.first_check_s = self._rank * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
@@ -56,24 +56,26 @@ class SweeperElection:
 
     async def check(self) -> float:
         """Take, keep or give up a seat. Returns the seconds until the next check."""
-        self.was_failing = self._failures > 1
-        self._failures = 0 if await self._update() else self._failures + 1
-        if self._failures and self._place is None:  # so that failures never quicken the checks of those in line
-            longest_s = _REFRESH_S if self.is_seated else _VACANT_AFTER_S * 4
-            return backoff_s(self._env, self._failures, first_s=0.5, longest_s=longest_s)
+        self.was_failing = self._retry.failures > 1
+        if await self._update():
+            self._retry.reset()
+        else:
+            pause_s = self._retry.next_pause_s(0.5, _REFRESH_S if self.is_seated else _VACANT_AFTER_S * 4)
+            if self._place is None:  # so that failures never quicken the checks of those in line
+                return pause_s
         usual_s = _REFRESH_S if self._place is None else min(_LONGEST_CHECK_S, self._place * _CHECK_S_PER_PLACE)
         return usual_s * self._env.random.uniform(0.8, 1.2)
 
     async def rewrite(self) -> None:
         """Write the seats back as they are, to see that writes work. Raises `Unavailable` if they keep failing."""
         client = self._checkout.client
-        seats, etag = await client.until_answered("read the watchers' seats", self._read)
+        seats, etag = await client.until_answered(Action.READ, "read the watchers' seats", self._read)
 
         async def write() -> Stored | Unknown | None:
             reply = await self._write(seats, etag)
             return None if isinstance(reply, Unknown) and reply.hint is Hint.RACED else reply  # another's write worked
 
-        await client.until_answered("write the watchers' seats", write)
+        await client.until_answered(Action.WRITE, "write the watchers' seats", write)
 
     async def _read(self) -> tuple[list[_Seat], str] | Unknown:
         reply = await self._checkout.bucket.get(ROSTER, timeout_s=REQUEST_TIMEOUT_S)

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bucketlog.bucket.client import backoff_s, logger
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, writes_under_way
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.deadline import GRANT_CLOSED, lease_lost
@@ -53,7 +53,7 @@ class HeldLease:
 
         A `Conflict` of `extra` leaves the lease held.
         """
-        request, failures = closing(self.grant, extra), 0
+        request, retry = closing(self.grant, extra), Retry(self._checkout.env)
         await self.wait_for_borrowers(self._checkout.timeout_s)
         self._renewal.is_closing = True
         try:
@@ -62,8 +62,7 @@ class HeldLease:
                     decision = await commit_and_settle(self._checkout, request, [self], lambda: not self.is_lost)
                     break
                 except Unavailable:
-                    failures += 1
-                    await asyncio.sleep(backoff_s(self._checkout.env, failures))
+                    await retry.pause()
                 except (LeaseLost, OutcomeUnknown):
                     self._renewal.stop(GRANT_CLOSED)
                     raise

@@ -13,7 +13,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
 from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
@@ -87,7 +87,7 @@ class Keeper:
 
     async def _follow_log(self) -> None:
         """Only the local copy can show a grant closed, or a log that was rolled back and has grown again."""
-        failures = 0
+        retry, has_polled = Retry(self._env), False
         while True:
             self._is_wanted.clear()
             if not (granted := self._granted()):
@@ -96,12 +96,13 @@ class Keeper:
             age_s = self._look_at_log(granted)
             timing = min((kept.renewal.timing for kept in granted), key=lambda timing: timing.ttl_s)
             if age_s < timing.head_check_s - 0.001:
-                failures = 0
+                retry.reset()
+                has_polled = False
                 await self._checkout.changed.wait(min(1.0, timing.head_check_s - age_s))
             else:
-                if failures:
-                    await asyncio.sleep(backoff_s(self._env, failures, longest_s=2 * timing.longest_retry_s))
-                failures += 1
+                if has_polled:
+                    await retry.pause(longest_s=2 * timing.longest_retry_s)
+                has_polled = True
                 await self._poll(granted)
             if (rest_s := len(granted) * _REST_S_PER_LEASE) > 0.01:
                 await asyncio.sleep(rest_s)

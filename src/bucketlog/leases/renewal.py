@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bucketlog.bucket.client import backoff_s
+from bucketlog.bucket.client import Retry
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
@@ -62,12 +62,11 @@ class Renewal:
 
     async def _renew(self) -> None:
         deadline, timing = self.deadline, self.timing
-        renewed_at, failures = deadline.renewed_at, 0
+        renewed_at, retry = deadline.renewed_at, Retry(self._env)
         while deadline.renewed_at == renewed_at and not deadline.has_ended:
             self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
             if await self._is_answered(self._tries[-1]) and deadline.renewed_at == renewed_at:
-                failures += 1
-                await asyncio.sleep(backoff_s(self._env, failures, longest_s=timing.longest_retry_s))
+                await retry.pause(longest_s=timing.longest_retry_s)
 
     async def _is_answered(self, task: asyncio.Task[None]) -> bool:
         """False once it is worth overtaking. While this loop's own timers run late, more tries would only slow it."""

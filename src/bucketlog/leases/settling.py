@@ -1,9 +1,8 @@
 """A commit that a lease's state depends on, followed to its end."""
 
-import asyncio
 from collections.abc import Callable, Sequence
 
-from bucketlog.bucket.client import backoff_s
+from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, HistoryGone, OutcomeUnknown
 from bucketlog.protocol.frames import Decision, Verdict
@@ -35,7 +34,7 @@ async def _settle(checkout: Checkout, unknown: OutcomeUnknown, keep_asking: Call
         try:
             return await checkout.outcome(bytes.fromhex(unknown.id))
         except OutcomeUnknown:
-            await asyncio.sleep(backoff_s(checkout.env, 1))
+            await Retry(checkout.env).pause()
         except HistoryGone:
             break
     raise unknown

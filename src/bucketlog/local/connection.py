@@ -119,7 +119,7 @@ class SqliteConnection:
         try:
             rows = sqlite.execute(sql, parameters).fetchall()
         except BaseException as error:
-            if not (isinstance(error, sqlite3.IntegrityError) and str(error) == "raced"):
+            if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_CONSTRAINT_TRIGGER:
                 sqlite.close()
                 raise
             rows = None

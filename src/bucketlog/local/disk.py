@@ -13,7 +13,7 @@ from bucketlog.errors import Corrupt, DiskError
 
 
 def damaged(what: object) -> Corrupt:
-    return Corrupt(f"The local copy is damaged: {what}. Run `bucketlog verify` to repair it from the bucket.")
+    return Corrupt(f"The local copy is damaged: {what}", advice="Run `bucketlog verify` to repair it from the bucket.")
 
 
 def unusable(path: Path, reason: object) -> DiskError:

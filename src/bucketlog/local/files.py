@@ -37,7 +37,7 @@ class Files:
     def state(self) -> CopyState:
         state = self.database.state()
         if state is None:
-            raise NotRestored(f"{self.folder} has never finished a restore. Run `bucketlog join`.")
+            raise NotRestored(f"{self.folder} has never finished a restore", advice="Run `bucketlog join`.")
         return state
 
     def consistently(self, read: Callable[[CopyState], T]) -> T:

@@ -29,7 +29,9 @@ def find_folder(start: str | os.PathLike[str]) -> Path:
         for directory in path, *path.parents:
             if (directory / FOLDER_NAME).is_dir():
                 return directory / FOLDER_NAME
-    raise NotRestored(f"There is no checkout in or above {path}. Run `bucketlog join URL` or `bucketlog init URL`.")
+    raise NotRestored(
+        f"There is no checkout in or above {path}", advice="Run `bucketlog join URL` or `bucketlog init URL`."
+    )
 
 
 def open_folder(start: str | os.PathLike[str]) -> tuple[Path, Membership]:

@@ -199,4 +199,4 @@ class StagedCopy:
 
 
 def _bad_snapshot() -> Corrupt:
-    return Corrupt("A snapshot in the bucket does not agree with the log. Run `bucketlog verify --bucket`.")
+    return Corrupt("A snapshot in the bucket does not agree with the log", advice="Run `bucketlog verify --bucket`.")

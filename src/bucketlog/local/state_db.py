@@ -117,7 +117,7 @@ class StateDb:
                 if not is_needed():
                     return False
                 if lock is None:
-                    raise DiskError(f"Another process is repairing {self._folder}. Try again.") from None
+                    raise DiskError(f"Another process is repairing {self._folder}", advice="Try again.") from None
                 self.path.parent.rename(aside.path / "old")
                 built.path.parent.rename(self.path.parent)
             for folder in self._folder, self._folder.parent:

@@ -8,7 +8,7 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 import asyncio
 from collections.abc import Sequence
 
-from bucketlog.bucket.client import backoff_s, logger
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
@@ -39,17 +39,17 @@ class Maintainer:
         self._examined = 0  # the last generation whose heartbeat it read
 
     async def run(self) -> None:
-        failures = 0
+        retry = Retry(self._env)
         while True:
             await asyncio.sleep(self._tuning.upkeep_check_s)
             try:
                 if await self._step():
-                    failures = 0
+                    retry.reset()
             except Error as error:
-                failures, is_denied = failures + 1, self._checkout.client.was_denied  # as for a read-only checkout
+                is_denied = self._checkout.client.was_denied  # as for a read-only checkout
                 (logger.debug if is_denied else logger.info)("upkeep will be tried again later: %s", error)
                 first_s = self._tuning.upkeep_stagger_s * (64 if is_denied else 1)
-                await asyncio.sleep(backoff_s(self._env, failures, first_s=first_s, longest_s=_LONGEST_REST_S))
+                await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)
 
     async def _step(self) -> bool:
         """Whether it did any chore."""

@@ -7,7 +7,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 from typing import NamedTuple
 
-from bucketlog.bucket.client import DENIALS_TO_BELIEVE, BucketClient, Denials, Missing, backoff_s, logger
+from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry, logger
 from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
@@ -73,13 +73,12 @@ class Replica:
 
     async def sync(self, *, whole: bool = False) -> None:
         """Reach a head that was current after this call began. The caller sets the time limit."""
-        sent_before, failures, denials = self.last_sent, 0, Denials(self._client)
+        sent_before, retry, denials = self.last_sent, Retry(self._env), Denials(self._client, Action.READ)
         while self.last_confirmed <= sent_before or self.is_damaged or (whole and self.head is None):
             if not await self.poll(whole=whole):
-                failures += 1
-                if not self.last_confirmed and failures >= DENIALS_TO_BELIEVE and denials.are_lasting:
+                if denials.are_lasting:
                     raise self._client.unavailable(f"read {self._client.bucket.url}")
-                await asyncio.sleep(backoff_s(self._env, failures, first_s=0.1))
+                await retry.pause(first_s=0.1)
 
     async def whole_head(self) -> Head:
         """Like `sync`, giving all of that head."""
@@ -126,7 +125,7 @@ class Replica:
 
     async def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
         """Batches of the rounds in (after, through], which must have been seen; from the bucket if not held."""
-        failures = 0
+        retry = Retry(self._env)
         while after < through:
             if held := [frame for frame in self._held_rounds(after) if frame.round <= through]:
                 after = held[-1].round
@@ -139,8 +138,7 @@ class Replica:
                         yield frames
                 return
             except Missing:
-                failures += 1
-                await asyncio.sleep(backoff_s(self._env, failures))
+                await retry.pause()
 
     async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
         async with aclosing(self.rounds(after, through)) as batches:
@@ -248,6 +246,7 @@ class Replica:
         self._latest = (self._latest + frames if continues else frames)[-_REMEMBERED_ROUNDS:]
 
     def _confirm(self, request: _Request) -> None:
+        self._client.allowed.add(Action.READ)
         self.last_confirmed = max(self.last_confirmed, request.number)
         self.confirmed_at = max(self.confirmed_at, request.sent_at)
         self.heard_at = self._env.now()

@@ -62,7 +62,7 @@ async def restore(
     stage = await _stage(client, local, head, head.index.snapshots[-1], None, progress, limit_bytes_per_s)
     if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
         if repair:
-            raise Missing("The local copy moved on while it was being repaired. Try again.")
+            raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
         if confirmation:
             local.confirm(confirmation)
     await offload(stage.release_downloads)
@@ -108,7 +108,9 @@ async def _stage(
     else:
         await run_all([*download.lanes(), replay()])
     if through is None and stage.position != head.position:
-        raise Corrupt("The bucket's snapshot and rounds do not lead to its head. Run `bucketlog verify --bucket`.")
+        raise Corrupt(
+            "The bucket's snapshot and rounds do not lead to its head", advice="Run `bucketlog verify --bucket`."
+        )
     return stage
 
 

@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, DamagedObject, Missing
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
@@ -78,7 +78,7 @@ async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch) -> N
         body = wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(_Trail(_newest(_joined(stretches, new)))))
         return await client.bucket.put(TRAIL, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
 
-    await client.until_answered(f"replace {TRAIL}", attempt)
+    await client.until_answered(Action.WRITE, f"replace {TRAIL}", attempt)
 
 
 def _decode(store_id: bytes, data: bytes) -> _Trail:

@@ -1,15 +1,13 @@
 """Starts a new lineage from a verified checkout, when the bucket has lost `head` or been rolled back."""
 
-import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import count
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, backoff_s
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Deadline, Retry
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes
@@ -92,10 +90,10 @@ async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Seque
     copies = {found.replaces: await _keep_head(checkout, found, held)}
     for fence in fences:  # no log is left to judge them
         fence.check()
-    give_up_at, write = env.now() + checkout.timeout_s, WriteState()
+    deadline, retry, write = Deadline(env, checkout.timeout_s), Retry(env), WriteState()
     write.id = id
     with naming_writes(write):
-        for failures in count(1):
+        while True:
             report, body = _report(checkout, found, began_at, held, salvage), head_over(found).encode()
             report = replace(report, replaced_head=copies[found.replaces])
             write.note_sent(frame.round)
@@ -108,14 +106,14 @@ async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Seque
                 if found.head and start.lineage in [lineage.id for lineage in found.head.index.lineages]:
                     break
                 await _require_unhealthy(checkout, held, found)
-                if env.now() >= give_up_at:
+                if not deadline.left_s():
                     raise checkout.client.unavailable("replace head")
                 if found.replaces not in copies:
                     copies[found.replaces] = await _keep_head(checkout, found, held)
             except Unavailable as error:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
-            await asyncio.sleep(backoff_s(env, failures))
+            await retry.pause()
         write.decide(frame.decision_on(id))
         with suppress(Error):  # any later command finishes it
             await checkout.sync()
@@ -151,7 +149,7 @@ async def _examine(checkout: Checkout) -> _Found:
         misses += reply.hint in (Hint.MISSING, Hint.DENIED)  # under a narrow policy, S3 denies a missing key
         return _Found(CREATE) if misses >= _READS_TO_BELIEVE and await _is_listed_as(checkout, None) else reply
 
-    return await checkout.client.until_answered("read head", attempt)
+    return await checkout.client.until_answered(Action.READ, "read head", attempt)
 
 
 async def _is_listed_as(checkout: Checkout, fetched: Fetched | None) -> bool:

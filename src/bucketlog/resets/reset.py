@@ -4,7 +4,6 @@ The parts are built from the records at one position. What others change after i
 so only the swap itself has to win a race.
 """
 
-import asyncio
 import threading
 from collections.abc import Sequence
 from contextlib import aclosing
@@ -14,7 +13,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import backoff_s, logger
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, Unavailable
@@ -174,7 +173,7 @@ class Reset:
         raise write.error or reason
 
     async def _land(self, records: Replacement, lenders: Sequence[SnapshotRef]) -> Decision:
-        checkout, uploaded, refolds, failures = self._checkout, None, 0, 0
+        checkout, uploaded, refolds, retry = self._checkout, None, 0, Retry(self._env)
         raced_until = failed_until = 0.0
         while True:
             head, etag = await checkout.head(), checkout._replica.etag
@@ -204,10 +203,10 @@ class Reset:
                 if reply.hint is Hint.UNSENT:
                     undo()
                 if reply.hint is Hint.RACED:
-                    failed_until, failures = self._env.now() + checkout.timeout_s, 0
+                    failed_until = self._env.now() + checkout.timeout_s
+                    retry.reset()
                 else:
-                    failures += 1
-                    await asyncio.sleep(backoff_s(self._env, failures))
+                    await retry.pause()
                 if self._env.now() >= min(failed_until, raced_until):
                     raise checkout.client.nothing_written("replace head")
 

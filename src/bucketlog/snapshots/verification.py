@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
-from bucketlog.errors import Corrupt, Unavailable, without_advice
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.view import digest_of
 from bucketlog.protocol.frames import Frame, attachment_writes
 from bucketlog.protocol.head import Head
@@ -48,7 +48,9 @@ async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verifi
             break
         suspected = problems
     else:
-        raise Unavailable("Upkeep kept replacing the objects that were being checked. Run `bucketlog verify` again.")
+        raise Unavailable(
+            "Upkeep kept replacing the objects that were being checked", advice="Run `bucketlog verify` again."
+        )
     shown = "".join(f"\n- {problem}" for problem in problems[:_PROBLEMS_SHOWN])
     raise Corrupt(
         f"The bucket has {len(problems)} problem{'s' * (len(problems) > 1)}:{shown}\n"
@@ -89,9 +91,10 @@ class _Inspection:
         except Missing as error:  # it names the object, which tells one pass's loss from the next one's
             if error.key and any(entry.key == error.key for entry in await self._client.listing(error.key)):
                 raise  # it is there, and only reading it failed
-            self._problems.append(f"{what}, or an object that it refers to, cannot be found ({without_advice(error)})")
+            self._problems.append(f"{what}, or an object that it refers to, cannot be found ({error.problem})")
         except Corrupt as error:
-            self._problems.append(f"{what} is damaged ({without_advice(error.__cause__ or error)})")
+            cause = error.__cause__ if isinstance(error.__cause__, Corrupt) else error
+            self._problems.append(f"{what} is damaged ({cause.problem})")
         else:
             return True
         return False

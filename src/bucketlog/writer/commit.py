@@ -6,7 +6,7 @@ from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, Denials
+from bucketlog.bucket.client import Action, BucketClient, Denials
 from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment
@@ -204,7 +204,7 @@ class Committer:
                 timers.append(loop.call_later(_DENIAL_CHECK_S, check_denials, denials))
 
         timers = [loop.call_later(timeout_s - withdrawal_s, withdraw, withdrawal_s)]
-        check_denials(Denials(self._client))
+        check_denials(Denials(self._client, Action.COMMIT))
         write.result.add_done_callback(retrieve_failure)
         try:
             with self.tracking(write):

@@ -5,7 +5,7 @@ import math
 from collections import deque
 from functools import partial
 
-from bucketlog.bucket.client import BucketClient, backoff_s
+from bucketlog.bucket.client import BucketClient, Retry
 from bucketlog.bucket.interface import Fetched, Listed, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
@@ -113,7 +113,7 @@ class Inbox:
 
     async def _list(self, lane: int) -> None:
         """Each lane has a shard. While writers use only the first, two lanes take turns at it."""
-        failures = 0
+        retry = Retry(self._env)
         while True:
             began_at, began_round = self._env.now(), self.recent.last_round
             if began_at >= self._sharded_until and lane >= _UNSHARDED_LANES:
@@ -121,12 +121,11 @@ class Inbox:
                 continue
             shard = self._shards[lane if began_at < self._sharded_until else 0]
             if await self._list_once(shard, shard.next_start(began_at, self._client.latency_s)):
-                failures = 0
+                retry.reset()
                 shard.note_listing(began_at, began_round)
                 await asyncio.sleep(began_at + _LEAST_LIST_GAP_S - self._env.now())
             else:
-                failures += 1
-                await asyncio.sleep(backoff_s(self._env, failures, first_s=0.01, longest_s=0.5))
+                await retry.pause(first_s=0.01, longest_s=0.5)
 
     async def _list_once(self, shard: _Shard, after: str) -> bool:
         prefix, token = names.inbox_shard(shard.number), None
@@ -162,7 +161,8 @@ class Inbox:
 
     async def _fetch(self, key: str) -> Post | None:
         """None if it cannot be read. That stalls nobody else, and its writer will post again."""
-        for failures in range(1, _FETCH_TRIES + 1):
+        retry = Retry(self._env)
+        while retry.failures < _FETCH_TRIES:
             reply = await self._client.with_short_timeout(
                 _REQUEST_TIMEOUT_S, lambda s: self._client.bucket.get(key, timeout_s=s)
             )
@@ -171,5 +171,5 @@ class Inbox:
                     return decode_post(self._store_id, reply.body)
                 except Corrupt:
                     return None
-            await asyncio.sleep(backoff_s(self._env, failures, first_s=0.01, longest_s=0.1))
+            await retry.pause(first_s=0.01, longest_s=0.1)
         return None

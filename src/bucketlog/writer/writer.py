@@ -6,7 +6,7 @@ Concurrent writes share a round or a post. A writer that keeps losing races name
 import asyncio
 import math
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, backoff_s, logger
+from bucketlog.bucket.client import BucketClient, DamagedObject, Retry, logger
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.copy import LocalCopy
@@ -45,7 +45,7 @@ class Writer:
         self.builder = RoundBuilder(client, local, replica.store_id, self._work)
         self._combiner: Combiner | None = None
         self._driver: asyncio.Task[None] | None = None
-        self._failures = self._lost_races = 0
+        self._retry, self._lost_races = Retry(client.env), 0
         self._own_round = 0
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self._must_poll = True
@@ -78,7 +78,7 @@ class Writer:
             await self.builder.close()
 
     async def _drive(self) -> None:
-        self._failures = self._lost_races = 0
+        self._retry, self._lost_races = Retry(self._env), 0
         while self._pending.waiting() or self._is_named() or self._combiner:
             is_repairing = self._replica.is_damaged
             try:
@@ -103,7 +103,7 @@ class Writer:
         if self._combiner and not self._is_named():
             await self._stop_combining()
             return
-        if self._combiner and self._combiner.is_failing() and self._failures:
+        if self._combiner and self._combiner.is_failing() and self._retry.failures:
             await self._resign()
             return
         if has_polled := self._needs_poll():
@@ -153,7 +153,7 @@ class Writer:
         poster = self._poster
         if due := [write for write in self._sendable(header.position) if poster.is_due(write)]:
             if await poster.post(due, header, self._id):
-                self._failures = 0
+                self._retry.reset()
             else:
                 await self._back_off()
         elif self._pending.waiting():
@@ -188,7 +188,7 @@ class Writer:
         reply = await self._replica.swap(new_head, etag, attachments)
         self._poster.note_take_over()
         if isinstance(reply, Stored):
-            self._failures = self._lost_races = 0
+            self._retry, self._lost_races = Retry(self._env), 0
             self._own_round = new_head.position.round
             # Swapping again without reading would beat, for ever, rivals who must read first.
             self._must_poll = not combiner and self._own_round % _ROUNDS_BETWEEN_OPENINGS == 0
@@ -242,6 +242,5 @@ class Writer:
             await combiner.inbox.close()
 
     async def _back_off(self) -> None:
-        self._failures += 1
         first_s, longest_s = (0.01, 0.1) if self._combiner else (0.04, 2.0)
-        await self._hurry.wait(backoff_s(self._env, self._failures, first_s=first_s, longest_s=longest_s))
+        await self._hurry.wait(self._retry.next_pause_s(first_s, longest_s))
