@@ -142,11 +142,9 @@ async def test_kubernetes_a_late_grant_starts_nothing():
         a = await world.start("a", timeout=60)
         world.bucket.inject("hang", "PUT", "leases/")
         world.bucket.inject("drip_body", "PUT", "head", count=1, seconds=35)
-        attempt, undo = build_request(add={"attempts": 1}), build_request(add={"attempts": -1})
         with pytest.raises(Unavailable, match="too late"):
-            await a.run(claim(checkout_of(a), "job/1", TTL, attempt, undo=lambda generation: undo))
+            await a.run(claim(checkout_of(a), "job/1", TTL))
         assert await open_names(a) == []
-        assert (await a.run(a.db.get("attempts"))).value == 0
 
 
 @virtual

@@ -10,7 +10,7 @@ from lease_stage import TTL, checkout_of, open_names, take, wait_for
 import bucketlog
 from bucketlog import Conflict, InvalidInput, LeaseHeld, LeaseLost, OutcomeUnknown
 from bucketlog.leases import acquire as acquisition
-from bucketlog.leases.acquire import acquire, claim
+from bucketlog.leases.acquire import acquire, claim, obtain
 from bucketlog.leases.grants import MAINTENANCE, closing, job_lease
 from bucketlog.protocol.documents import build_request
 from bucketlog_lab.simulation import true_time, virtual
@@ -124,8 +124,8 @@ async def test_a_short_job_costs_two_commits_and_no_heartbeat():
         a = await world.start("a")
         world.bucket.requests.clear()
         with pytest.raises(Conflict):
-            await claim(checkout_of(a), "job/1", TTL, build_request(expect={"state": 7}))
-        lease = await claim(checkout_of(a), "job/1", TTL, build_request({"state": "running"}))
+            await obtain(checkout_of(a), "job/1", TTL, build_request(expect={"state": 7}))
+        lease = await obtain(checkout_of(a), "job/1", TTL, build_request({"state": "running"}))
         with pytest.raises(Conflict):
             await lease.release(build_request(expect={"state": 0}))
         assert (await lease.release(build_request({"state": "done"}))).commit == 2

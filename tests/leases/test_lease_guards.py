@@ -10,12 +10,10 @@ from bucketlog import LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
+from bucketlog.leases.expiry import Liveness, Observations, revoke
 from bucketlog.leases.heartbeat import Damaged, Heartbeat
-from bucketlog.leases.keeper import keeper_of
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.settling import commit_and_settle
-from bucketlog.leases.takeover import Sighting, revoke
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holder import Tenure, commit_and_settle
+from bucketlog.leases.holdings import holdings_of
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of
@@ -99,9 +97,8 @@ async def test_a_commit_that_was_settled_by_cancelling_it_is_not_taken_for_saved
 async def test_the_front_of_head_keeps_a_lease_only_if_it_is_of_the_log_that_granted_it(change):
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
-        lease, keeper = await take(a), keeper_of(checkout)
-        [kept] = keeper._granted()
-        keeper._judge(kept, replace(checkout.position, **change), None, a.env.moment())
+        lease = await take(a)
+        holdings_of(checkout)._judge(lease, replace(checkout.position, **change), None, a.env.moment())
         assert lease.is_lost == bool(change)
 
 
@@ -131,7 +128,7 @@ async def test_nobody_revokes_a_heartbeat_that_they_have_not_watched_for_a_ttl()
     with World() as world:
         a, b = await world.start("a"), checkout_of(await world.start("b"))
         grant = (await take(a)).grant
-        assert await revoke(b, grant, Observations(b)) is Sighting.HELD
+        assert await revoke(b, grant, Observations(b)) is Liveness.HELD
         assert world.bucket.count("PUT", grant.heartbeat, client="b") == 0
 
 

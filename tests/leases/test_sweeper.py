@@ -81,7 +81,7 @@ async def test_others_step_in_when_every_watcher_dies():
         sweepers = await start_sweepers(world, 20)
         await take(a)
         await asyncio.sleep(60)
-        watchers = [node for node, sweeper in sweepers.items() if sweeper.is_seated]
+        watchers = [node for node, sweeper in sweepers.items() if sweeper.election.is_seated]
         assert len(watchers) == SEATS
         for node in a, *watchers:
             node.crash()

@@ -24,11 +24,11 @@ from bucketlog.jobs.execution import Executor
 from bucketlog.jobs.manage import UndoneJobs
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.leases import fences
-from bucketlog.leases.deadline import Deadline
+from bucketlog.leases.deadline import LeaseDeadline
+from bucketlog.leases.expiry import Observations
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
-from bucketlog.leases.keeper import Keeper
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.reprieve import Reprieve
+from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.view import Tables
 from bucketlog.protocol import names
@@ -93,7 +93,7 @@ def there_is_no_fence(refusal, judge, request):
     return refusal(judge, replace(request, fences=[]))
 
 
-@plant(Deadline, "note_renewal", breaks=["two holders"], needs=["hold lock", "slow heartbeat then cut off"])
+@plant(LeaseDeadline, "note_renewal", breaks=["two holders"], needs=["hold lock", "slow heartbeat then cut off"])
 def the_deadline_counts_from_the_reply(note_renewal, deadline, sent_at):
     note_renewal(deadline, deadline._env.moment())
 
@@ -133,8 +133,8 @@ def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
     return 0.0
 
 
-@plant(Keeper, "_check_head", breaks=NEEDLESS, needs=STRICT_THEMES["slow links"])
-async def a_lease_waits_for_the_restore(check_head, keeper):
+@plant(Holdings, "_check_head", breaks=NEEDLESS, needs=STRICT_THEMES["slow links"])
+async def a_lease_waits_for_the_restore(check_head, holdings):
     pass
 
 

@@ -20,8 +20,7 @@ from bucketlog.checkout import turns
 from bucketlog.errors import LeaseHeld
 from bucketlog.jobs import keys, ledger, model
 from bucketlog.jobs.ledger import Capabilities
-from bucketlog.leases import election as roster
-from bucketlog.leases import grants, inherited, observations
+from bucketlog.leases import election, expiry, fences, grants, notes
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
@@ -94,7 +93,7 @@ IN_MESSAGEPACK = {
     "settings edit": index.Configure(poll_s=1.5, history_s=2.5),
     "block": CHANGES,
     "page": table.IndexPage(last_keys=[b"k"], pointers=table.POINTER.pack(1, 2, 3), filter=b"f"),
-    "watchers": roster._Seats(seats=[roster._Seat(rank=1.5, refreshed_at=2.5)]),
+    "watchers": election._Seats(seats=[election._Seat(rank=1.5, refreshed_at=2.5)]),
     "local state": CopyState(
         position=AT,
         parts="p",
@@ -108,8 +107,8 @@ IN_MESSAGEPACK = {
     ),
     "list of tables": shelf._List(refs=[PART]),
     "local attachments": database._Attachments(payloads={"t": b"p"}),
-    "heartbeats seen": observations._Saved(
-        boot_id="b", sightings={"t": observations.Sighting(key=b"k", version=1, etag="e", since=2.5)}
+    "heartbeats seen": expiry._Saved(
+        boot_id="b", sightings={"t": expiry.Sighting(key=b"k", version=1, etag="e", since=2.5)}
     ),
 }
 IN_JSON = {
@@ -129,8 +128,8 @@ IN_JSON = {
     "claim": ledger.JobClaim(runner="r", skills="s", started_at=1.5, attempts=2, keep_days=3.5),
     "what a runner can do": Capabilities(jobs={"n": "q"}, queues=["u"]),
     "store.json": Membership(url="u", store_id="s", is_joining=True),
-    "inherited lease": inherited.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
-    "deadline file": inherited.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
+    "inherited lease": fences.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
+    "deadline file": notes.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
 }
 STRUCTURES = {name: (msgspec.msgpack, value) for name, value in IN_MESSAGEPACK.items()}
 STRUCTURES |= {name: (msgspec.json, value) for name, value in IN_JSON.items()}
@@ -156,11 +155,11 @@ def exact_bytes():
         "id": proposals.new_id(1, 2, Random(0)),
         "hashes": lines(records.digest_bytes(records.record_hash(b"k", b"1", 2)), frames.key_mark(b"k")),
         "start of a table": table.MAGIC,
-        "fences variable": lines(inherited.FENCES_VARIABLE),
+        "fences variable": lines(fences.FENCES_VARIABLE),
         "object keys": lines(
             names.HEAD,
             names.SPOT_CHECK,
-            roster.ROSTER,
+            election.WATCHERS,
             IN_JSON["grant"].heartbeat,
             names.new_post(1, b"i" * 16, names.INBOX_SHARDS, Random(0)),
             *(names.new_object(folder, AT, Random(0)) for folder in get_args(names.Folder)),

@@ -6,8 +6,7 @@ from random import Random
 import pytest
 
 from bucketlog.errors import Corrupt, Diverged
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.survey import survey
+from bucketlog.leases.expiry import Observations, survey
 from bucketlog.local import table_set as shelf
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap

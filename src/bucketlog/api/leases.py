@@ -62,8 +62,7 @@ class AsyncLease(Held, AsyncWrites):
 
 
 async def open_grants(checkout: Checkout) -> list[LeaseInfo]:
-    from bucketlog.leases.observations import Observations
-    from bucketlog.leases.survey import survey
+    from bucketlog.leases.expiry import Observations, survey
 
     if not await checkout.read(has_open_grants, 0):
         return []

@@ -2,16 +2,18 @@
 
 import asyncio
 import math
+import os
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, logger
-from bucketlog.checkout.access import WriteAccess
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Deadline, logger
+from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy, LocalView
+from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
@@ -67,7 +69,7 @@ class Checkout:
         self._follower = follower = Follower(replica, local, env)
         follower.interval_s = poll_interval_s
         self._writer = Writer(client, local, replica)
-        self._access = WriteAccess(folder, client)
+        self._access = _WriteAccess(folder, client)
         self._committer = Committer(client, replica, self._writer, Doubts(folder))
         self._is_following = False
         self._is_closed = False
@@ -82,13 +84,9 @@ class Checkout:
         self.frames_after, self.recent_frames = local.frames_after, local.recent_frames
         self.attachments = local.attachments
         # Its disk. All but `scratch` are slow.
-        self.scratch, self.folded_parts, self.view_at = (
-            local.scratch,
-            local.folded_parts,
-            partial(view_at, client, local),
-        )
+        self.scratch, self.folded_parts = local.scratch, local.folded_parts
         self.check, self.compact, self.purge = local.check, local.compact, local.purge
-        self.disk_bytes = local.disk_bytes
+        self.disk_bytes, self.view_at = local.disk_bytes, partial(view_at, client, local)
         # Writing.
         self.require_write_access = self._access.require
         self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
@@ -276,3 +274,37 @@ class Checkout:
             await stop(*self._readings)
             await self._replica.close()
             self._local.close()
+
+
+class _WriteAccess:
+    """Spares a read-only checkout from sending writes. Once one is sent, even a 403 leaves its outcome unknown.
+
+    Only a checkout that has been denied before pays for a test, and a test that passes ends that.
+    """
+
+    def __init__(self, folder: Path, client: BucketClient) -> None:
+        self._note = folder / "write-denied"
+        self._client = client
+
+    @property
+    def is_doubted(self) -> bool:
+        return os.access(self._note, os.F_OK)
+
+    def doubt(self) -> None:
+        with suppress(OSError):
+            self._note.touch()
+
+    async def require(self) -> None:
+        """Tests with an object that nothing depends on. Raises `Unavailable` if that is denied again and again."""
+        client = self._client
+        reply = await client.ask(
+            Action.PROBE,
+            lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=CREATE, timeout_s=wait_s),
+            Deadline(client.env, client.patience_s),
+            accept=lambda failure: failure.hint is not Hint.DENIED,
+        )
+        if isinstance(reply, Stored) or reply.hint is Hint.RACED:
+            with suppress(OSError):
+                self._note.unlink()
+        elif reply.hint is Hint.DENIED:
+            raise client.nothing_written(f"write to {client.bucket.url}")

@@ -21,7 +21,7 @@ from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holder import Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_transaction
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import stop

@@ -22,8 +22,7 @@ from bucketlog.leases.acquire import obtain
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.protocol.proposals import Request
 
 T = TypeVar("T")

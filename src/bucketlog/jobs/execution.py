@@ -25,7 +25,7 @@ from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
 from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
 from bucketlog.leases.fences import fenced_by
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holder import Tenure
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_transaction
 
 T = TypeVar("T")

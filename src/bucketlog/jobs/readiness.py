@@ -24,8 +24,8 @@ from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.leases.folder import leases_folder
-from bucketlog.leases.inherited import inherited_fences
+from bucketlog.leases.fences import inherited_fences
+from bucketlog.leases.notes import leases_folder
 
 _FIRST_LOOK_S: Final = 4.0
 _LONGEST_LOOK_S: Final = 300.0

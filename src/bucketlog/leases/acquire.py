@@ -2,24 +2,19 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-
-from msgspec.structs import asdict
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases import grants
-from bucketlog.leases.deadline import Deadline
+from bucketlog.leases.expiry import Liveness, Observations, examine, seems_abandoned
+from bucketlog.leases.fences import PlainFence
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.keeper import keeper_of
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.renewal import Renewal
-from bucketlog.leases.settling import commit_and_settle
-from bucketlog.leases.takeover import Sighting, examine, seems_abandoned
+from bucketlog.leases.holder import HeldLease, commit_and_settle
+from bucketlog.leases.holdings import holdings_of
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
@@ -30,33 +25,13 @@ _UNREADABLE_PATIENCE_S = 4.0  # for an unreadable heartbeat, once the wait is ov
 _GIVING_BACK_S = 2.0
 
 
-class _Pending:
-    """The fence on a grant itself: not sent past its own deadline, nor accepted in the wait after `recover`."""
-
-    key = RECOVERY
-    generation = 0
-
-    def __init__(self, deadline: Deadline) -> None:
-        self.check = deadline.check
-
-    async def goes_on_after(self, generation: int) -> bool:
-        return False
-
-
 async def claim(
-    checkout: Checkout,
-    name: str,
-    ttl_s: float,
-    extra: Request | None = None,
-    *,
-    undo: Callable[[int], Request] | None = None,
-    fences: Sequence[Fence] = (),
-    revoked: Grant | None = None,
+    checkout: Checkout, name: str, ttl_s: float, *, fences: Sequence[Fence] = (), revoked: Grant | None = None
 ) -> HeldLease:
-    """Like `obtain`, but a grant that lands too late to start anything is closed again, with the writes of `undo`."""
-    lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
+    """Like `obtain`, but a grant that lands too late to start anything is closed again."""
+    lease = await obtain(checkout, name, ttl_s, fences=fences, revoked=revoked)
     if lease.is_lost or lease.deadline.left_s <= lease.timing.grace_s:
-        await lease.abandon(undo(lease.generation) if undo else None)
+        await lease.abandon()
         raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
     return lease
 
@@ -76,41 +51,33 @@ async def obtain(
     The new lease may be lost already, if its grant was slow to land.
     """
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
-    keeper = keeper_of(checkout)
+    holdings = holdings_of(checkout)
     while True:
-        terms = _new_terms(checkout, ttl_s)
-        renewal = keeper.renew(name, terms)
+        lease = holdings.begin(name, terms := _new_terms(checkout, ttl_s))
         try:
-            decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, renewal)
-            break
+            decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, lease)
+            holdings.note_granted(lease, decision)
+            if revoked:
+                await Heartbeat(checkout, revoked).delete()
+            return lease
         except Unavailable:
             if checkout.position.round < terms.last_round:  # otherwise the local copy was far behind
                 raise
         except asyncio.CancelledError:
-            await _give_back(checkout, name, terms, extra)
+            lease.stop("nobody waited for it")
+            if extra is None:  # or it has writes that only its expiry would undo
+                await _give_back(checkout, lease)
             raise
-    grant = Grant(**asdict(terms), name=name, generation=decision.commit)
-    keeper.note_granted(renewal, grant, decision.lineage)
-    lease = HeldLease(checkout, grant, renewal)
-    try:
-        if revoked:
-            await Heartbeat(checkout, revoked).delete()
-    except asyncio.CancelledError:
-        renewal.stop("nobody waited for it")
-        await _give_back(checkout, name, terms, extra)
-        raise
-    return lease
 
 
-async def _give_back(checkout: Checkout, name: str, terms: Terms, extra: Request | None) -> None:
+async def _give_back(checkout: Checkout, lease: HeldLease) -> None:
     """Close a grant whose caller was interrupted, if it has landed. Otherwise it is not renewed, and expires."""
-    if extra is None:  # or it has writes that only its expiry would undo
-        with suppress(Error, TimeoutError):
-            async with asyncio.timeout(_GIVING_BACK_S):
-                await checkout.settle_doubts()
-                grant = await checkout.read(lambda view: grants.read_grant(view, name), None)
-                if grant and grant.token == terms.token:
-                    await checkout.commit(grants.closing(grant))
+    with suppress(Error, TimeoutError):
+        async with asyncio.timeout(_GIVING_BACK_S):
+            await checkout.settle_doubts()
+            grant = await checkout.read(lambda view: grants.read_grant(view, lease.name), None)
+            if grant and grant.token == lease.grant.token:
+                await checkout.commit(grants.closing(grant))
 
 
 def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
@@ -119,45 +86,42 @@ def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
     return Terms(token, last_round, ttl_s, env.author(), env.process_id(), round(checkout.client.time(), 3))
 
 
-async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence], renewal: Renewal) -> Decision:
-    deadline = renewal.deadline
+async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence], lease: HeldLease) -> Decision:
     give_up_at = checkout.env.now() + 2 * checkout.timeout_s
 
     def is_worth_settling() -> bool:
         return checkout.env.now() < give_up_at and not checkout.was_denied_writes
 
+    own = PlainFence(RECOVERY, 0, lease.check)  # not sent past its own deadline, nor accepted soon after `recover`
     try:
-        return await commit_and_settle(checkout, request, [*fences, _Pending(deadline)], is_worth_settling)
+        return await commit_and_settle(checkout, request, [*fences, own], is_worth_settling)
     except (Conflict, Unavailable):
-        await renewal.discard("it was refused")
+        await lease.note_closed("it was refused")
         raise
     except LeaseLost as error:
-        is_late = deadline.has_ended
-        await renewal.discard("it was refused")
+        is_late = lease.is_lost
+        await lease.note_closed("it was refused")
         if is_late:
             raise checkout.client.nothing_written() from error
         if await checkout.read(grants.is_recovering, None):
             raise Conflict("No lease is granted so soon after `recover`. Try later.", show_key(RECOVERY)) from error
         raise
     except BaseException:
-        renewal.stop("its grant was never confirmed")  # if it lands, it expires
+        lease.stop("its grant was never confirmed")  # if it lands, it expires
         raise
 
 
 async def acquire(
-    checkout: Checkout,
-    name: str,
-    ttl_s: float = DEFAULT_TTL_S,
-    wait_s: float = 0.0,
-    *,
-    fences: Sequence[Fence] = (),
+    checkout: Checkout, name: str, ttl_s: float = DEFAULT_TTL_S, wait_s: float = 0.0, *, fences: Sequence[Fence] = ()
 ) -> HeldLease:
-    """Raises `LeaseHeld` only on evidence."""
+    """Wait for the lease, and take it over if its holder has stopped. Raises `LeaseHeld` only on evidence."""
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
     return await _Contender(checkout, name, ttl_s, fences).acquire(wait_s)
 
 
 class _Contender:
+    """One call's tries for a lease."""
+
     def __init__(self, checkout: Checkout, name: str, ttl_s: float, fences: Sequence[Fence]) -> None:
         self._checkout = checkout
         self._env = checkout.env
@@ -253,9 +217,9 @@ class _Contender:
             observations.load()
             finding = await examine(self._checkout, grant, observations)
             observations.save(view)
-            if finding is Sighting.REVOKED:
+            if finding is Liveness.REVOKED:
                 return
-            if finding is Sighting.UNKNOWN:
+            if finding is Liveness.UNKNOWN:
                 self._is_unreadable = True
                 raise self._checkout.client.unavailable(f"tell whether {describe(self._name)} is still held")
             wait_s = min(_LONGEST_LOOK_S, grant.ttl_s / 6, observations.time_left_s(grant))

@@ -6,11 +6,11 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Final
 
+from msgspec import Struct
+
 from bucketlog.environment import Environment, Moment
-from bucketlog.errors import LeaseLost
-from bucketlog.leases.grants import describe
+from bucketlog.leases.grants import TOO_LATE, lease_lost
 from bucketlog.leases.side_loop import call_on
-from bucketlog.leases.timing import Timing
 from bucketlog.tasks import Signal
 
 GRANT_CLOSED: Final = "the log shows its grant closed"
@@ -19,11 +19,48 @@ LOG_GONE: Final = "the bucket no longer holds the log that granted it"
 _PENDING: Final = Moment(math.inf, math.inf)  # no work starts while the grant is pending, so `head` sets no limit yet
 
 
-def lease_lost(name: str, reason: str) -> LeaseLost:
-    return LeaseLost(f"This process no longer holds {describe(name)}: {reason}. Stop the work done under it.")
+class Timing(Struct, frozen=True):
+    """Every interval that follows from a TTL."""
+
+    ttl_s: float
+    max_ttl_s: float
+
+    @property
+    def margin_s(self) -> float:
+        """The holder stops this long before the TTL ends, which allows for clocks that run at different rates."""
+        return max(0.25, self.ttl_s / 25)
+
+    @property
+    def grace_s(self) -> float:
+        """A child process gets SIGTERM this long before the deadline."""
+        return min(5.0, 0.15 + self.ttl_s / 10)
+
+    @property
+    def renewal_s(self) -> float:
+        return self.ttl_s / 3
+
+    @property
+    def longest_retry_s(self) -> float:
+        """It leaves room for over 30 tries at the default TTL: enough for a fleet when half of them fail."""
+        return self.ttl_s / 60
+
+    @property
+    def overtake_s(self) -> float:
+        """A renewal that is unanswered for this long is joined by another."""
+        return max(0.4, self.ttl_s / 30)
+
+    @property
+    def head_check_s(self) -> float:
+        """The holder reads `head` itself when nothing else has confirmed it for this long."""
+        return min(20.0, self.head_trust_s / 3)
+
+    @property
+    def head_trust_s(self) -> float:
+        """No renewal carries a deadline further than this past the last `head` that showed the grant open."""
+        return min(self.max_ttl_s, 2 * self.ttl_s)
 
 
-class Deadline:
+class LeaseDeadline:
     """Safe from any thread, except for `changed` and `ended`, which belong to the loop that made it.
 
     It needs no lock: every value that a race can leave was confirmed by the bucket, and an end is never undone.
@@ -32,7 +69,7 @@ class Deadline:
     def __init__(self, name: str, timing: Timing, env: Environment) -> None:
         """Make it before the grant is first sent: a watcher that finds no heartbeat counts from seeing the grant."""
         self._name = name
-        self._timing = timing
+        self.timing = timing
         self._env = env
         self._loop = asyncio.get_running_loop()
         self._listeners: list[Callable[[], object]] = []
@@ -59,8 +96,8 @@ class Deadline:
     @property
     def has_ended(self) -> bool:
         if self._ended_by is None and self.left_s <= 0:
-            is_renewed = self._env.age_s(self.renewed_at) < self._timing.ttl_s - self._timing.margin_s
-            self._ended_by = "the log could not be read in time" if is_renewed else "no renewal was confirmed in time"
+            is_renewed = self._env.age_s(self.renewed_at) < self.timing.ttl_s - self.timing.margin_s
+            self._ended_by = "the log could not be read in time" if is_renewed else TOO_LATE
         return self._ended_by is not None
 
     def check(self) -> None:
@@ -102,7 +139,7 @@ class Deadline:
             self._listeners.remove(listener)
 
     def _after(self, renewed_at: float, seen_open_at: float) -> float:
-        timing = self._timing
+        timing = self.timing
         return min(renewed_at + timing.ttl_s, seen_open_at + timing.head_trust_s) - timing.margin_s
 
     def _announce(self) -> None:

@@ -16,7 +16,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.names import HEARTBEATS
 
-ROSTER: Final = HEARTBEATS + "watchers"
+WATCHERS: Final = HEARTBEATS + "watchers"
 SEATS: Final = 3
 _SWEEP_S: Final = 2.0
 _LAST_SWEEPING_PLACE: Final = 8
@@ -37,6 +37,8 @@ class _Seats(Struct, array_like=True):
 
 
 class SweeperElection:
+    """One sweeper's seat, or its place in line."""
+
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._env = checkout.env
@@ -78,7 +80,7 @@ class SweeperElection:
         await client.until_answered(Action.WRITE, "write the watchers' seats", write)
 
     async def _read(self) -> tuple[list[_Seat], str] | Unknown:
-        reply = await self._checkout.bucket.get(ROSTER, timeout_s=REQUEST_TIMEOUT_S)
+        reply = await self._checkout.bucket.get(WATCHERS, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(reply, Fetched):
             return self._decode(reply.body), reply.etag
         if not isinstance(reply, Unknown):
@@ -87,7 +89,7 @@ class SweeperElection:
 
     async def _write(self, seats: list[_Seat], etag: str) -> Stored | Unknown:
         body = wrap(Kind.CENSUS, self._checkout.store_id, NO_LINEAGE, pack(_Seats(seats)))
-        return await self._checkout.bucket.put(ROSTER, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
+        return await self._checkout.bucket.put(WATCHERS, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
 
     async def _update(self) -> bool:
         checkout = self._checkout

@@ -2,18 +2,31 @@
 
 A write from inside a block is that block's. Any other write of the process may be any block's, as from a thread pool,
 so it borrows the fences of all that are open on its store.
+
+A parent's lease reaches its child through a variable and a deadline file.
 """
 
+import asyncio
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+from msgspec import Struct
 
 from bucketlog.checkout import Checkout, Fence, writes_under_way
+from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
-from bucketlog.leases.grants import lease_key
-from bucketlog.leases.inherited import inherited_fences
+from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
+from bucketlog.leases.notes import Stamp, is_abandoned, marker_of
+
+FENCES_VARIABLE: Final = "BUCKETLOG_FENCES"
+
+_SUSPENDED_POLL_S = 0.1
 
 
 class _Block:
@@ -56,14 +69,12 @@ class _Borrowed:
         return self._fence is not None and await self._fence.goes_on_after(generation)
 
 
-class _Forked:
-    """A lease of the process that this one was forked from. Its renewals do not show here, so the log alone judges."""
+class PlainFence(NamedTuple):
+    """A record's version, under which nothing is suspended or resumed."""
 
-    def __init__(self, fence: Fence) -> None:
-        self.key, self.generation = fence.key, fence.generation
-
-    def check(self) -> None:
-        pass
+    key: bytes
+    generation: int
+    check: Callable[[], None] = lambda: None
 
     async def goes_on_after(self, generation: int) -> bool:
         return False
@@ -125,6 +136,87 @@ def _entered_blocks(checkout: Checkout) -> list[_Block]:
     return [block for block in _entered.get() if block.scope == scope and block.applies]
 
 
+class ParentLease(Struct, frozen=True):
+    """An entry of `FENCES_VARIABLE`."""
+
+    store_id: str
+    name: str
+    generation: int
+    deadline_file: str
+
+
+class InheritedFence:
+    """A parent's lease. Another store's log cannot judge it, so there only its deadline holds."""
+
+    def __init__(self, parent: ParentLease, store_id: bytes, env: Environment) -> None:
+        self._parent = parent
+        self._env = env
+        self._is_ours = parent.store_id == store_id.hex()
+        self._asked_under = parent.generation
+        self.key = lease_key(parent.name if self._is_ours else "")
+
+    @property
+    def generation(self) -> int:
+        """That of the parent's latest grant."""
+        with suppress(LeaseLost):  # `check` reports it
+            self._asked_under = self.stamp().generation
+        return self._asked_under if self._is_ours else 0
+
+    def stamp(self) -> Stamp:
+        """Raises `LeaseLost` unless the file shows time left, or work that is only suspended."""
+        return self._read()[0]
+
+    def check(self) -> None:
+        if not self._read()[1]:
+            raise lease_lost(self._parent.name, TOO_LATE)
+
+    async def goes_on_after(self, generation: int) -> bool:
+        """Also true if it waited and the same grant turned out to have been renewed."""
+        has_waited = False
+        while True:
+            try:
+                stamp, has_time = self._read()
+            except LeaseLost:
+                return False
+            if has_time:
+                return has_waited or stamp.generation != (generation if self._is_ours else self._asked_under)
+            if is_abandoned(marker_of(Path(self._parent.deadline_file))):
+                return False
+            has_waited = True
+            await asyncio.sleep(_SUSPENDED_POLL_S)
+
+    def _read(self) -> tuple[Stamp, bool]:
+        """The stamp, and whether it shows time left."""
+        parent = self._parent
+        # The clocks come first: a process that is frozen after reading the file would wake to find it expired.
+        wall_time, now = self._env.wall_time(), self._env.now()
+        try:
+            stamp = msgspec.json.decode(Path(parent.deadline_file).read_bytes(), type=Stamp)
+        except (OSError, ValueError) as error:
+            raise lease_lost(parent.name, "it has ended, or its deadline file cannot be read") from error
+        is_resumed = stamp.can_resume and stamp.generation > parent.generation
+        if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):
+            raise lease_lost(parent.name, "its deadline file is from another boot or grant")
+        has_time = now + stamp.slept_s(now, wall_time) < stamp.deadline
+        if not has_time and not stamp.can_resume:
+            raise lease_lost(parent.name, TOO_LATE)
+        return stamp, has_time
+
+
+def parent_leases() -> list[ParentLease]:
+    """Outermost first."""
+    if not (text := os.environ.get(FENCES_VARIABLE)):
+        return []
+    try:
+        return msgspec.json.decode(text, type=list[ParentLease])
+    except ValueError as error:
+        raise LeaseLost(f"{FENCES_VARIABLE} is damaged, so the lease it names counts as lost: {error}.") from error
+
+
+def inherited_fences(checkout: Checkout) -> list[InheritedFence]:
+    return [InheritedFence(parent, checkout.store_id, checkout.env) for parent in parent_leases()]
+
+
 def _before_fork() -> None:
     for block in _open.copy():
         if isinstance(block.ended_well, bytearray):
@@ -132,11 +224,11 @@ def _before_fork() -> None:
 
 
 def _in_forked_child() -> None:
-    """It belongs to the blocks that forked it, or else may to any."""
+    """It belongs to the blocks that forked it, or else may to any. No renewal shows here, so the log alone judges."""
     entered = _entered.get()
     writes_under_way.clear()
     for block in _open.copy():
-        block.fence = block.fence and _Forked(block.fence)
+        block.fence = block.fence and PlainFence(block.fence.key, block.fence.generation)
         if block not in entered and any(other.scope == block.scope for other in entered):
             del _open[block]
 

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.errors import Corrupt, InvalidInput
+from bucketlog.errors import Corrupt, InvalidInput, LeaseLost
 from bucketlog.protocol.documents import encode_text, is_number
 from bucketlog.protocol.names import HEARTBEATS
 from bucketlog.protocol.proposals import Request
@@ -21,6 +21,8 @@ MAX_NAME_BYTES: Final = 1024
 USER_LEASES: Final = "lock/"
 JOB_LEASES: Final = "job/"
 MAINTENANCE: Final = "upkeep"
+
+TOO_LATE: Final = "no renewal was confirmed in time"
 
 RECOVERY: Final = SYSTEM + b"lease-recovery"  # while this record exists, nothing is granted
 _GRANTS: Final = SYSTEM + b"leases/"
@@ -142,3 +144,7 @@ def _grant(key: bytes, value: bytes, version: int) -> Grant:
         return replace(_decode(value), name=key.removeprefix(_GRANTS).decode(), generation=version)
     except ValueError as error:
         raise Corrupt(f"the record of a lease is malformed: {error}") from error
+
+
+def lease_lost(name: str, reason: str) -> LeaseLost:
+    return LeaseLost(f"This process no longer holds {describe(name)}: {reason}. Stop the work done under it.")

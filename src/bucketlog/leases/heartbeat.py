@@ -1,20 +1,26 @@
 """A grant's heartbeat object: counted renewals by the holder, until a watcher swaps one for "revoked"."""
 
+import asyncio
 from datetime import datetime
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, Page, Stored, Unknown
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Page, Stored, Unknown
 from bucketlog.checkout import Checkout
+from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
+from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.grants import Terms
+from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap, wrap
 
 _REVOKED: Final = b"revoked"
 _COUNTER_BYTES: Final = 8
 _DELETE_TIMEOUT_S: Final = 1.0
+_LATE_TIMER_S = 0.02
+_MOST_WAITS = 4
 
 
 class Renewed(Struct, frozen=True):
@@ -33,6 +39,8 @@ class Damaged(Struct, frozen=True):
 
 
 class Heartbeat:
+    """One grant's object. Each method makes its request once."""
+
     def __init__(self, checkout: Checkout, terms: Terms, bucket: Bucket | None = None) -> None:
         """`bucket` is for use on another loop than the checkout's."""
         self._checkout = checkout
@@ -90,3 +98,80 @@ class Heartbeat:
 
     def _encode(self, state: bytes) -> bytes:
         return wrap(Kind.HEARTBEAT, self._checkout.store_id, NO_LINEAGE, self._token + state)
+
+
+class Renewal:
+    """Renews one heartbeat on the side loop, from before its grant is decided until its deadline ends.
+
+    Each try has its own counter and is sent once, so the bytes in the bucket tell which send to count from.
+    """
+
+    def __init__(self, checkout: Checkout, side: SideLoop, terms: Terms, deadline: LeaseDeadline) -> None:
+        self._env = checkout.env
+        self._side = side
+        self._heartbeat = Heartbeat(checkout, terms, side.bucket)
+        self._deadline = deadline
+        self._timing = deadline.timing
+        self._etag = CREATE
+        self._last_counter = 0
+        self._tries: list[asyncio.Task[None]] = []
+        self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
+
+    @property
+    def has_written(self) -> bool:
+        return self._last_counter > 0
+
+    async def run(self) -> None:
+        deadline = self._deadline
+        try:
+            while not deadline.has_ended:
+                # Grants made together, as at midnight, drift apart.
+                due_s = self._timing.renewal_s * self._env.random.uniform(0.9, 1.0)
+                while (wait_s := due_s - self._env.age_s(deadline.renewed_at)) > 0.001:
+                    await self._side.overslept.wait(wait_s)
+                with self._side.hurrying():
+                    await self._renew()
+        finally:
+            for task in self._tries:
+                task.cancel()
+
+    async def _renew(self) -> None:
+        deadline, timing = self._deadline, self._timing
+        renewed_at, retry = deadline.renewed_at, Retry(self._env)
+        while deadline.renewed_at == renewed_at and not deadline.has_ended:
+            self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
+            if await self._is_answered(self._tries[-1]) and deadline.renewed_at == renewed_at:
+                await retry.pause(longest_s=timing.longest_retry_s)
+
+    async def _is_answered(self, task: asyncio.Task[None]) -> bool:
+        """False once it is worth overtaking. While this loop's own timers run late, more tries would only slow it."""
+        for _ in range(_MOST_WAITS):
+            began_at = self._env.now()
+            await asyncio.wait([task], timeout=self._timing.overtake_s)
+            if task.done() or self._env.now() - began_at < self._timing.overtake_s + _LATE_TIMER_S:
+                break
+        return task.done()
+
+    async def _try(self) -> None:
+        if self._deadline.has_ended:
+            return
+        counter = self._last_counter = self._last_counter + 1
+        timeout_s = min(10.0, self._timing.ttl_s / 2)
+        self._unconfirmed[counter] = self._env.moment()
+        reply = await self._heartbeat.renew(counter, self._etag, timeout_s)
+        if isinstance(reply, Stored):
+            self._confirm(counter, reply.etag)
+            return
+        self._side.note_failure("renew a lease", reply)
+        if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
+            match await self._heartbeat.read(timeout_s):
+                case Renewed(etag, found_counter):
+                    self._confirm(found_counter, etag)
+                case Revoked():
+                    self._deadline.end("it was revoked")
+
+    def _confirm(self, counter: int, etag: str) -> None:
+        if (sent_at := self._unconfirmed.get(counter)) is not None:
+            self._unconfirmed = {later: at for later, at in self._unconfirmed.items() if later > counter}
+            self._etag = etag
+            self._deadline.note_renewal(sent_at)

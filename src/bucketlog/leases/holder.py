@@ -1,37 +1,59 @@
-"""A lease that this process holds."""
+"""A lease that this process holds, and work that outlasts one."""
 
 import asyncio
+from collections.abc import Callable, Sequence
+from enum import Enum, auto
+
+from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, writes_under_way
-from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.leases.deadline import GRANT_CLOSED, lease_lost
+from bucketlog.checkout import Checkout, Fence, writes_under_way
+from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
-from bucketlog.leases.grants import Grant, closing, describe
-from bucketlog.leases.renewal import Renewal
-from bucketlog.leases.settling import commit_and_settle
-from bucketlog.protocol.frames import Decision
+from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost
+from bucketlog.leases.heartbeat import Heartbeat, Renewal
+from bucketlog.leases.side_loop import SideLoop
+from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
+from bucketlog.tasks import Signal
 
-RELEASED = "it was released"
+_RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
+_SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
+
+
+class LeaseState(Enum):
+    """How far the holder has got with the grant. In any state its deadline may end, and then the lease is lost."""
+
+    PENDING = auto()  # the grant is on its way to the log. The heartbeat is renewed already, but no work starts.
+    HELD = auto()  # the log has granted it
+    CLOSING = (
+        auto()
+    )  # the holder's own commit may close the grant, so only its decision tells of a loss. HELD if refused.
+    CLOSED = auto()  # the log shows the grant closed or refused, so its heartbeat may be deleted
 
 
 class HeldLease:
-    """A `Fence`. End it with `release`, `finish` or `abandon`."""
+    """A `Fence`, made before its grant is sent. End it with `release`, `finish` or `abandon`."""
 
-    def __init__(self, checkout: Checkout, grant: Grant, renewal: Renewal) -> None:
+    def __init__(self, checkout: Checkout, side: SideLoop, name: str, terms: Terms) -> None:
         self._checkout = checkout
-        self._renewal = renewal
-        self._is_closed = False
-        self.grant = grant
-        self.name = grant.name
-        self.key = grant.key
-        self.generation = grant.generation
-        self.ttl_s = grant.ttl_s
-        self.timing = renewal.timing
-        self.deadline = renewal.deadline
+        self._side = side
+        self.state = LeaseState.PENDING
+        self.grant = Grant(**asdict(terms), name=name)
+        self.name, self.key, self.ttl_s = name, self.grant.key, terms.ttl_s
+        self.lineage = b""  # the newest that is known to carry the grant
+        self.open_at_commit = -1  # the newest that is known to show it open
+        self.timing = Timing(terms.ttl_s, checkout.env.tuning.max_ttl_s)
+        self.deadline = LeaseDeadline(name, self.timing, checkout.env)
+        self._renewal = Renewal(checkout, side, terms, self.deadline)
+        side.start(self._renewal.run)
+
+    @property
+    def generation(self) -> int:
+        return self.grant.generation
 
     @property
     def is_lost(self) -> bool:
@@ -48,6 +70,21 @@ class HeldLease:
         """Returns once the lease has ended, for any reason."""
         await self.deadline.ended()
 
+    def note_granted(self, decision: Decision) -> None:
+        self.grant, self.lineage = replace(self.grant, generation=decision.commit), decision.lineage
+        self.state = LeaseState.HELD
+
+    async def note_closed(self, reason: str = _RELEASED) -> None:
+        self.state = LeaseState.CLOSED
+        self.stop(reason)
+        if self._renewal.has_written:
+            await Heartbeat(self._checkout, self.grant).delete()
+
+    def stop(self, reason: str) -> None:
+        """End the deadline and the renewals. A grant that is still open then expires."""
+        self.deadline.end(reason)
+        self._side.cancel(self._renewal.run)
+
     async def release(self, extra: Request | None = None) -> Decision:
         """Close the grant in one commit with `extra`, trying for as long as the lease lives.
 
@@ -55,7 +92,7 @@ class HeldLease:
         """
         request, retry = closing(self.grant, extra), Retry(self._checkout.env)
         await self.wait_for_borrowers(self._checkout.timeout_s)
-        self._renewal.is_closing = True
+        before, self.state = self.state, LeaseState.CLOSING
         try:
             while True:
                 try:
@@ -64,16 +101,16 @@ class HeldLease:
                 except Unavailable:
                     await retry.pause()
                 except (LeaseLost, OutcomeUnknown):
-                    self._renewal.stop(GRANT_CLOSED)
+                    self.stop(GRANT_CLOSED)
                     raise
         finally:
-            self._renewal.is_closing = False
-        await self._note_closed()
+            self.state = before
+        await self.note_closed()
         return decision
 
     async def finish(self) -> None:
         """End work that has stopped. Raises `LeaseLost` unless the lease covered all of it."""
-        if self._is_closed:
+        if self.state is LeaseState.CLOSED:
             return
         try:
             self.check()
@@ -81,21 +118,17 @@ class HeldLease:
             await self.abandon()
             raise
         try:
-            await self._close(None, min(self._checkout.timeout_s, self.ttl_s))
+            await self._close(self.ttl_s)
         except (Unavailable, OutcomeUnknown) as error:
             logger.warning("could not release %s, which will expire by itself: %s", describe(self.name), error)
 
-    async def abandon(self, extra: Request | None = None) -> bool:
+    async def abandon(self) -> None:
         """Try briefly to close the grant, even past the deadline. The work under it must have stopped."""
-        if self._is_closed:
-            return False
-        patience_s = self.ttl_s if extra and not self.is_lost else _LONGEST_FAREWELL_S
-        try:
-            await self._close(extra, min(self._checkout.timeout_s, self.ttl_s, patience_s))
-        except Error as error:
-            logger.debug("did not close %s: %s", describe(self.name), error)
-            return False
-        return True
+        if self.state is not LeaseState.CLOSED:
+            try:
+                await self._close(min(self.ttl_s, _LONGEST_FAREWELL_S))
+            except Error as error:
+                logger.debug("did not close %s: %s", describe(self.name), error)
 
     async def wait_for_borrowers(self, timeout_s: float) -> None:
         """Closing the grant would refuse them, though most have nothing to do with it."""
@@ -103,23 +136,95 @@ class HeldLease:
         while writes & writes_under_way.copy().keys() and not self.is_lost and self._checkout.env.now() < give_up_at:
             await asyncio.sleep(_BORROWERS_LOOK_S)
 
-    async def _note_closed(self) -> None:
-        self._is_closed = True
-        await self._renewal.discard(RELEASED)
-
-    async def _close(self, extra: Request | None, timeout_s: float) -> None:
+    async def _close(self, patience_s: float) -> None:
+        timeout_s = min(self._checkout.timeout_s, patience_s)
         try:
             await self.wait_for_borrowers(timeout_s)
         finally:
-            self._renewal.stop(RELEASED)
-        while True:
+            self.stop(_RELEASED)
+        try:
+            await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
+        except LeaseLost:
+            await self.note_closed()
+            raise lease_lost(self.name, GRANT_CLOSED) from None
+        await self.note_closed()
+
+
+class Tenure:
+    """A `Fence` for work that can outlast a lease.
+
+    While its lease is lost the work is suspended, and nothing is written. Its owner then either resumes it under a
+    new lease, having proved that nobody else had one in between, or ends it.
+    """
+
+    def __init__(self, lease: HeldLease) -> None:
+        self.lease = lease
+        self.key = lease.key
+        self.changed = Signal()  # it was resumed or ended
+        self._ended_by: str | None = None
+
+    @property
+    def generation(self) -> int:
+        return self.lease.generation
+
+    @property
+    def has_ended(self) -> bool:
+        return self._ended_by is not None
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.lease.is_lost and not self.has_ended
+
+    def check(self) -> None:
+        """Raises `LeaseLost` while it is suspended, and once it has ended. Safe from any thread."""
+        if self._ended_by is not None:
+            raise lease_lost(self.lease.name, self._ended_by)
+        self.lease.check()
+
+    def resume(self, lease: HeldLease) -> None:
+        self.lease = lease
+        self.changed.notify()
+
+    def end(self, reason: str) -> None:
+        self._ended_by = self._ended_by or reason
+        self.changed.notify()
+
+    async def goes_on_after(self, generation: int) -> bool:
+        while self.is_suspended:
+            await asyncio.sleep(_SUSPENDED_LOOK_S)
+        return not self.has_ended and self.generation != generation
+
+
+async def commit_and_settle(
+    checkout: Checkout, request: Request, fences: Sequence[Fence], keep_asking: Callable[[], bool]
+) -> Decision:
+    """Like `Checkout.commit`, but it asks the log about an unknown outcome, and proposes again after a rewind.
+
+    A refusal that is found only by asking is raised as `Unavailable`: another try gives its reason.
+    """
+    try:
+        return await _commit_past_rewinds(checkout, request, fences)
+    except OutcomeUnknown as unknown:
+        while keep_asking():
             try:
-                await self._checkout.commit(closing(self.grant, extra), timeout_s=timeout_s)
+                decision = await checkout.outcome(bytes.fromhex(unknown.id))
+            except OutcomeUnknown:
+                await Retry(checkout.env).pause()
+            except HistoryGone:
                 break
-            except Conflict as conflict:
-                if conflict.key is not None or (extra and extra.lineage):  # otherwise it only met a rewind
-                    raise
-            except LeaseLost:
-                await self._note_closed()
-                raise lease_lost(self.name, GRANT_CLOSED) from None
-        await self._note_closed()
+            else:
+                if decision and decision.verdict is Verdict.COMMITTED:
+                    return decision
+                raise checkout.client.nothing_written() from unknown
+        raise
+
+
+async def _commit_past_rewinds(
+    checkout: Checkout, request: Request, fences: Sequence[Fence], timeout_s: float | None = None
+) -> Decision:
+    while True:
+        try:
+            return await checkout.commit(request, fences, timeout_s)
+        except Conflict as conflict:
+            if conflict.key is not None or request.lineage is not None:
+                raise

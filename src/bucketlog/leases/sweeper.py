@@ -2,20 +2,18 @@
 
 import asyncio
 import math
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Final
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, Error, LeaseLost
+from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.grants import RECOVERY, Grant
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.reprieve import Reprieve
-from bucketlog.leases.survey import survey
-from bucketlog.leases.takeover import Sighting, examine, revoke
-from bucketlog.protocol.proposals import Request
+from bucketlog.leases.expiry import Liveness, Observations, examine, revoke, survey
+from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, RECOVERY, Grant
+from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import stop
 
@@ -24,6 +22,13 @@ ExpiryHook = Callable[[LocalView, Grant], Request | None]
 _SHORTEST_SWEEP_S = 0.5
 _IDLE_LOOK_S = 1.0
 _REVOCATIONS_AT_ONCE = 32
+_OVERDUE_SHARE: Final = 0.45  # of the TTL, a third of which passes between renewals
+_TESTED_SHARE: Final = 0.3  # of the TTL, for which the bucket must have been tested before a takeover
+_TROUBLE_SHARE: Final = 0.25  # of the TTL: holders outlast more than twice this
+_SHORTEST_REPRIEVE_S: Final = 15.0
+_AFTER_A_RETURN_S: Final = 10.0  # while holders are still coming back, the rest are waited for
+_LONGEST_RETURN_S: Final = 300.0
+_TICK_S: Final = 0.25
 
 
 async def delete_dead_heartbeats(checkout: Checkout) -> int:
@@ -33,7 +38,109 @@ async def delete_dead_heartbeats(checkout: Checkout) -> int:
     return len(dead)
 
 
+class Reprieve:
+    """Spares jobs from a watcher that has just been out of touch, for one spell of watching. It only delays a takeover.
+
+    A holder that lost its lease to an outage takes its next one as soon as the bucket is back, so a heartbeat that
+    stands still says that its holder is gone only if the bucket worked meanwhile. While one is overdue, the watcher
+    therefore does what its holder must: it reads `head`, and writes under `leases/`.
+    """
+
+    def __init__(self, checkout: Checkout, observations: Observations, election: SweeperElection) -> None:
+        self._checkout = checkout
+        self._env = checkout.env
+        self._observations = observations
+        self._election = election
+        self._overdue: dict[str, tuple[Grant, float]] = {}  # by name, with when the first test for it began
+        self._ticked_at = self._env.moment()
+        self._testing_since = math.inf
+        self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
+        self._returned_at = -math.inf
+        if checkout.health.slowdown > 1 or election.was_failing:  # it may have started during an outage
+            self._note_lapse(math.inf)
+
+    async def notice_pauses(self) -> None:
+        while True:
+            await asyncio.sleep(_TICK_S)
+            self._tick()
+
+    @contextmanager
+    def timing(self) -> Iterator[None]:
+        """Around requests that are retried. Time that they take with failures is a lapse."""
+        client = self._checkout.client
+        began_at, failures = self._env.now(), client.failures
+        try:
+            yield
+        except Error:
+            self._note_lapse(math.inf)
+            raise
+        if client.failures > failures:
+            self._note_lapse(self._env.now() - began_at)
+
+    def overdue_in_s(self, grant: Grant) -> float:
+        if not grant.name.startswith(JOB_LEASES):
+            return math.inf
+        return self._observations.time_left_s(grant) - (1 - _OVERDUE_SHARE) * grant.ttl_s
+
+    async def test(self, surveyed: Sequence[Grant]) -> None:
+        """After each survey. It makes no request while every job's heartbeat is on time."""
+        before, now = self._overdue, self._env.now()
+        if any(_is_successor(grant, before[grant.name][0]) for grant in surveyed if grant.name in before):
+            self._returned_at = now
+        overdue = [grant for grant in surveyed if self.overdue_in_s(grant) <= 0]
+        if overdue:
+            self._testing_since = now
+            try:
+                with self.timing():
+                    await self._use_bucket(any(self._lapse_left_s(grant) > 0 for grant in overdue))
+            finally:
+                self._testing_since = math.inf
+        self._overdue = {
+            grant.name: kept if (kept := before.get(grant.name)) and kept[0].token == grant.token else (grant, now)
+            for grant in overdue
+        }
+
+    def left_s(self, grant: Grant, is_revoked: bool) -> float:
+        """Until this watcher may end the grant."""
+        if not grant.name.startswith(JOB_LEASES):
+            return 0.0
+        self._tick()
+        now, left_s = self._env.now(), self._lapse_left_s(grant)
+        if left_s > -_LONGEST_RETURN_S:
+            left_s = max(left_s, self._returned_at + _AFTER_A_RETURN_S - now)
+        if now - self._testing_since > _trouble_s(grant):
+            return math.inf
+        if is_revoked:  # whoever revoked it has done the testing
+            return left_s
+        tested, since = self._overdue.get(grant.name, (None, now))
+        if tested is None or tested.token != grant.token:
+            return math.inf
+        return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
+
+    async def _use_bucket(self, after_a_lapse: bool) -> None:
+        checkout = self._checkout
+        await self._election.rewrite()
+        position = await checkout.sync()
+        if after_a_lapse:
+            # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
+            await checkout.outcome(new_id(position.round, 1, self._env.random))
+
+    def _lapse_left_s(self, grant: Grant) -> float:
+        ended_at = max((end for end, length_s in self._lapses if length_s > _trouble_s(grant)), default=-math.inf)
+        return ended_at + max(_SHORTEST_REPRIEVE_S, min(grant.ttl_s, DEFAULT_TTL_S)) - self._env.now()
+
+    def _tick(self) -> None:
+        paused_s, self._ticked_at = self._env.age_s(self._ticked_at) - _TICK_S, self._env.moment()
+        if paused_s > _TICK_S:
+            self._note_lapse(paused_s)
+
+    def _note_lapse(self, length_s: float) -> None:
+        self._lapses = [*(lapse for lapse in self._lapses if lapse[1] > length_s), (self._env.now(), length_s)]
+
+
 class Sweeper:
+    """Revokes silent heartbeats and closes their grants, while its `SweeperElection` tells it to watch."""
+
     def __init__(
         self, checkout: Checkout, on_expiry: ExpiryHook | None = None, knows_of_leases: Callable[[], bool] = bool
     ) -> None:
@@ -45,7 +152,7 @@ class Sweeper:
         self._checkout = checkout
         self._on_expiry = on_expiry
         self._observations = Observations(checkout)
-        self._roster = SweeperElection(checkout)
+        self.election = SweeperElection(checkout)
         self._revocations = asyncio.Semaphore(_REVOCATIONS_AT_ONCE)
         self._expiring: dict[str, asyncio.Task[None]] = {}
         self._closed: list[str] = []  # heartbeats to delete
@@ -55,25 +162,21 @@ class Sweeper:
 
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
-        check_in_s = self._roster.first_check_s
+        check_in_s = self.election.first_check_s
         try:
             while True:
                 if not self._has_work():
                     await asyncio.sleep(_IDLE_LOOK_S)
                     continue
-                if self._roster.sweep_s and (self._watching is None or self._watching.done()):
+                if self.election.sweep_s and (self._watching is None or self._watching.done()):
                     self._watching = asyncio.create_task(self._watch())
                 if check_in_s > 0:
-                    await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self._roster.sweep_s else 5.0))
+                    await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self.election.sweep_s else 5.0))
                     check_in_s -= step_s
                 else:
-                    check_in_s = await self._roster.check()
+                    check_in_s = await self.election.check()
         finally:
             await stop(self._watching, self._deleting, *self._expiring.values())
-
-    @property
-    def is_seated(self) -> bool:
-        return self._roster.is_seated
 
     def _has_work(self) -> bool:
         if self._knows_of_leases():
@@ -87,10 +190,10 @@ class Sweeper:
             return False
 
     async def _watch(self) -> None:
-        reprieve = Reprieve(self._checkout, self._observations, self._roster)
+        reprieve = Reprieve(self._checkout, self._observations, self.election)
         noticing = asyncio.create_task(reprieve.notice_pauses())
         try:
-            while (sweep_s := self._roster.sweep_s) and self._has_work():
+            while (sweep_s := self.election.sweep_s) and self._has_work():
                 began_at, wait_s = self._checkout.env.now(), sweep_s
                 try:
                     wait_s = await self._sweep(reprieve)
@@ -145,7 +248,7 @@ class Sweeper:
                 if not await checkout.read(grant.is_open, None) or reprieve.left_s(grant, seems_revoked) > 0:
                     return
                 finding = await (examine if seems_revoked else revoke)(checkout, grant, self._observations)
-            if finding is Sighting.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
+            if finding is Liveness.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
                 await self._close(grant)
         except Error as error:
             logger.debug("could not expire %s: %s", grants.describe(grant.name), error)
@@ -156,11 +259,16 @@ class Sweeper:
                 return None
             return grants.closing(grant, self._on_expiry(view, grant) if self._on_expiry else None)
 
-        for _ in range(3):
-            if (request := await self._checkout.read(closing, None)) is None:
-                break
-            with suppress(Conflict, LeaseLost):
-                await self._checkout.commit(request)
+        with suppress(LeaseLost):  # another sweeper closed it first
+            if await self._checkout.update(closing, max_staleness_s=math.inf):
                 logger.info("%s expired: %s stopped renewing it", grants.describe(grant.name), grant.holder)
         if not await self._checkout.read(grant.is_open, None):
             self._closed.append(grant.heartbeat)
+
+
+def _trouble_s(grant: Grant) -> float:
+    return _TROUBLE_SHARE * min(grant.ttl_s, DEFAULT_TTL_S)
+
+
+def _is_successor(grant: Grant, old: Grant) -> bool:
+    return grant.token != old.token and (grant.holder, grant.pid) == (old.holder, old.pid)

@@ -1,4 +1,4 @@
-"""The holder's side of a command, which a keeper starts and watches."""
+"""The holder's side of a command, which a keeper starts and watches, and the terminal that it may be lent."""
 
 import asyncio
 import errno
@@ -20,7 +20,7 @@ from bucketlog.supervisor.watchdog.messages import Launch, Order, Report, encode
 
 Stream = int | IO[Any] | None
 
-_SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.server import serve; serve(int(sys.argv[2]))"
+_SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.keeper import serve; serve(int(sys.argv[2]))"
 
 # A keeper learns of its holder's death from its socket, so no fork of the holder may keep one open.
 _sockets: WeakSet[socket.socket] = WeakSet()
@@ -208,3 +208,42 @@ def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]
         else:
             files[number] = stream if isinstance(stream, int) else stream.fileno()
     return files
+
+
+class Terminal:
+    """Lends the terminal to a command in another process group, as a shell does."""
+
+    def __init__(self, group: int) -> None:
+        self._group = group
+        # In a pipeline the others may need the terminal, so there the command gets it only by asking.
+        if os.isatty(0) and os.isatty(1):
+            self._pass(os.getpgrp(), group)
+
+    def on_pause(self, number: int) -> None:
+        """The command was stopped by that signal."""
+        own_group, wants_terminal = os.getpgrp(), number in (signal.SIGTTIN, signal.SIGTTOU)
+        if not wants_terminal and not (number == signal.SIGTSTP and self.take_back()):
+            return  # whoever stopped it can continue it
+        if not wants_terminal or not self._pass(own_group, self._group):
+            # Ctrl-Z, or a read from the background. Our shell must see us stop too; `fg` carries on from here.
+            os.killpg(own_group, signal.SIGTSTP)
+            self._pass(own_group, self._group)
+        with suppress(ProcessLookupError):
+            os.killpg(self._group, signal.SIGCONT)
+
+    def take_back(self) -> bool:
+        return self._pass(self._group, os.getpgrp())
+
+    def _pass(self, owner: int, to: int) -> bool:
+        """False unless there is a terminal and `owner` had it."""
+        blocked = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTTOU])
+        try:
+            with open("/dev/tty", "rb", buffering=0) as terminal:
+                if os.tcgetpgrp(terminal.fileno()) != owner:
+                    return False
+                os.tcsetpgrp(terminal.fileno(), to)
+                return True
+        except OSError:
+            return False
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, blocked)

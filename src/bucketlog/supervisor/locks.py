@@ -1,8 +1,10 @@
 """`bucketlog lock`: one command under one lease, in the foreground."""
 
 import asyncio
+import signal
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import Any, Self
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
@@ -13,11 +15,38 @@ from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import HeldLease
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, watchdog
-from bucketlog.supervisor.interrupts import Interrupts
 from bucketlog.tasks import stop
 
 INTERRUPTED = 130
 _LAST_CHANCE_S = 0.5  # for a grant that is in flight at an interrupt: one that we see, we can release
+
+
+class _Interrupts:
+    """The first signal drains, and the second stops. Enter it in an event loop on the main thread."""
+
+    def __init__(self) -> None:
+        self.drain = asyncio.Event()
+        self.stop = asyncio.Event()
+        self.termination: asyncio.Future[int] = asyncio.Future()  # the first signal, unless that is SIGINT
+        self._previous: dict[int, Any] = {}
+
+    def __enter__(self) -> Self:
+        for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+            previous = signal.getsignal(number)
+            if number != signal.SIGHUP or previous is not signal.SIG_IGN:  # as under nohup
+                self._previous[number] = previous
+                asyncio.get_running_loop().add_signal_handler(number, self._on_signal, number)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for number, previous in self._previous.items():
+            asyncio.get_running_loop().remove_signal_handler(number)
+            signal.signal(number, previous)
+
+    def _on_signal(self, number: int) -> None:
+        if number != signal.SIGINT and not self.drain.is_set():
+            self.termination.set_result(int(number))
+        (self.stop if self.drain.is_set() else self.drain).set()
 
 
 async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> int:
@@ -29,7 +58,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
         fence.check()
         if fence.key == lease_key(name):
             raise LeaseHeld(f"This command already runs under {describe(name)}, and would wait for itself.")
-    with Interrupts() as interrupts:
+    with _Interrupts() as interrupts:
         with suppress(OSError):  # it gets ready while we wait for the lease, and `run_child` reports a failure
             watchdog.start()
         interrupted = asyncio.create_task(interrupts.drain.wait())
@@ -47,7 +76,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
             await stop(interrupted, acquiring)
 
 
-async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: Interrupts) -> int:
+async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
     try:
         status = await run_child(
             checkout, lease, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True

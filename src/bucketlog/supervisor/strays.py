@@ -9,9 +9,8 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.leases.folder import is_abandoned, remove_note
-from bucketlog.leases.inherited import marker_of
-from bucketlog.supervisor.watchdog.linux import Process, list_processes, read_about, read_process
+from bucketlog.leases.notes import is_abandoned, marker_of, remove_note
+from bucketlog.supervisor.watchdog.family import Process, list_processes, read_about, read_process
 
 MARKS_VARIABLE = "BUCKETLOG_MARKS"
 

@@ -1,19 +1,183 @@
-"""All of a command's processes: the keeper's descendants, and the command's process group."""
+"""All of a command's processes, and what the system offers an unprivileged process for keeping hold of them."""
 
+import fcntl
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
+from functools import cache
+from typing import Any, NamedTuple
 
-from .linux import WATCHDOG_NAME, Process, Tripwire, list_processes, read_process
-from .listing import Listing
+WATCHDOG_NAME = b"bucketlog-watch"
 
+_PR_SET_NAME = 15
+_PR_SET_CHILD_SUBREAPER = 36
+_PS = ["/bin/ps", "-A", "-ww", *(f"-o{column}=" for column in ("pid", "ppid", "pgid", "state", "lstart", "args"))]
+_PS_TIMEOUT_S = 2.0
+_STALE_S = 60.0  # how long a listing may stand in when `ps` fails; later its ids might be others'
+_WATCHDOG_WORDS = b"from watchdog.keeper import serve"
 FREEZE_SIGNAL = signal.SIGURG  # asks a nested keeper to freeze its command; anything else ignores it
 
 _STOPPED = b"T", b"t"
 
 
+class Process(NamedTuple):
+    """They sort oldest first, and so parents before their children."""
+
+    started_at: int
+    pid: int
+    parent: int
+    group: int
+    state: bytes
+    name: bytes
+
+    def reread(self) -> "Process | None":
+        return read_process(self.pid)
+
+    def send(self, number: int) -> bool:
+        """False if it is gone, even if its id is in use again, or is not ours to signal."""
+        now = self.reread()
+        if now is None or now.started_at != self.started_at:
+            return False
+        try:
+            os.kill(self.pid, number)
+        except (ProcessLookupError, PermissionError):
+            return False
+        return True
+
+
+def list_processes() -> set[tuple[int, int]]:
+    """Each id with its inode, which differs when the id is used again."""
+    with suppress(OSError):
+        if os.readlink("/proc/self") == str(os.getpid()):  # another namespace's ids would name the wrong processes
+            return {(int(entry.name), entry.inode()) for entry in os.scandir("/proc") if entry.name.isdigit()}
+    return set()
+
+
+def read_process(pid: int) -> Process | None:
+    head, _, tail = read_about(pid, "stat").rpartition(b") ")
+    if not (fields := tail.split()):
+        return None
+    # A process whose first thread has exited shows as a zombie while its others run.
+    state = b"S" if fields[0] == b"Z" and int(fields[17]) > 1 else fields[0]
+    return Process(int(fields[19]), pid, int(fields[1]), int(fields[2]), state, head.partition(b"(")[2])
+
+
+def read_about(pid: int, name: str) -> bytes:
+    try:
+        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+            return file.read()
+    except OSError:
+        return b""
+
+
+def take_watchdog_name() -> None:
+    _prctl(_PR_SET_NAME, WATCHDOG_NAME)
+
+
+def adopt_orphans() -> None:
+    """Whatever this process starts stays among its descendants, however it detaches itself."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+class Tripwire:
+    """The kernel kills a process group when this process dies, even of SIGKILL.
+
+    Closing either end of a pipe signals the owner of the other, and both owner and signal can be chosen. The owner
+    is the group itself and not its number, so a later group with that number is safe.
+    """
+
+    def __init__(self, group: int) -> None:
+        self._ends: tuple[int, ...] = ()
+        if sys.platform == "linux":
+            with suppress(OSError):  # the group has gone, or there are more groups than descriptors
+                self._ends = os.pipe()
+                for end in self._ends:
+                    fcntl.fcntl(end, fcntl.F_SETOWN, -group)
+                    fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+                    fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+
+    def remove(self) -> None:
+        for end in self._ends:
+            fcntl.fcntl(end, fcntl.F_SETFL, 0)
+        for end in self._ends:
+            os.close(end)
+
+
+def _prctl(option: int, value: int | bytes) -> None:
+    if sys.platform == "linux":
+        _libc().prctl(option, value, 0, 0, 0)
+
+
+@cache
+def _libc() -> Any:
+    import ctypes
+
+    return ctypes.CDLL(None)
+
+
+class _Listed(Process):
+    def reread(self) -> Process:
+        return self  # a `ps` for each signal would make the last one late
+
+
+class Listing:
+    """Follows a command's processes with `ps`, where there is no /proc and no way to adopt an orphan, as on macOS."""
+
+    def __init__(self) -> None:
+        self._known: set[tuple[int, int]] = set()
+        self._listed: list[Process] = []
+        self._listed_at = 0.0
+
+    def children(self, group: int | None) -> dict[int, list[Process]]:
+        """By parent. An orphan counts as ours if it was seen before, or is in that group or in our session."""
+        keeper = os.getpid()
+        now = time.clock_gettime(time.CLOCK_MONOTONIC)
+        if listed := [each for each in _list() if each.group != keeper]:  # which has only the keeper and `ps`
+            self._listed, self._listed_at = listed, now
+        elif now < self._listed_at + _STALE_S:
+            listed = self._listed
+        family: dict[int, Process] = {}
+        found = [each for each in listed if each[:2] in self._known or each.group == group or _is_in(keeper, each)]
+        while found:
+            family |= {each.pid: each for each in found}
+            found = [each for each in listed if each.parent in family and each.pid not in family]
+        if listed:
+            self._known = {each[:2] for each in family.values()}
+        children: dict[int, list[Process]] = {}
+        for member in family.values():
+            children.setdefault(member.parent if member.parent in family else keeper, []).append(member)
+        return children
+
+
+def _is_in(keeper: int, process: Process) -> bool:
+    """Whether it is the keeper's child, or in the keeper's session."""
+    with suppress(OSError):
+        return keeper in (process.parent, os.getsid(process.pid))
+    return False
+
+
+def _list() -> list[Process]:
+    import subprocess
+
+    output, processes = b"", list[Process]()
+    with suppress(OSError, subprocess.TimeoutExpired):  # the command's group can still be signalled
+        output = subprocess.run(
+            _PS, env={"LC_ALL": "C", "TZ": "UTC"}, capture_output=True, timeout=_PS_TIMEOUT_S
+        ).stdout
+    for line in output.splitlines():
+        with suppress(ValueError):
+            pid, parent, group, state, *date, words = line.split(maxsplit=9)
+            started_at = int(time.mktime(time.strptime(b" ".join(date).decode())))
+            name = WATCHDOG_NAME if _WATCHDOG_WORDS in words else b""
+            processes.append(_Listed(started_at, int(pid), int(parent), int(group), state[:1], name))
+    return processes
+
+
 class Family:
+    """The keeper's descendants, and the command's process group."""
+
     def __init__(self, group: int, strangers: set[tuple[int, int]]) -> None:
         """`strangers` were there before the command. Nobody joins a family later, so they are never read again."""
         self._group: int | None = group

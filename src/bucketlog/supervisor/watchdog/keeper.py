@@ -1,4 +1,4 @@
-"""The parent of one command. It outlasts all of the command's processes, and keeps the times that it was last given."""
+"""The watchdog, and the keeper that it forks for each command."""
 
 import os
 import select
@@ -9,11 +9,11 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-from .family import FREEZE_SIGNAL, Family
+from .family import FREEZE_SIGNAL, Family, adopt_orphans, list_processes, take_watchdog_name
 from .gate import Gate
-from .linux import adopt_orphans, list_processes
 from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
 
+_MOST_DESCRIPTORS = 253
 GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
 
 _NEVER = float("inf")
@@ -25,13 +25,38 @@ _LONGEST_LOOK_S = 1.0
 _LONGEST_DYING_S = 5.0  # a process with SIGKILL pending runs no more code, but a dead disk can keep it for ever
 
 
+def serve(clock: int) -> None:
+    """Fork a keeper for each set of descriptors that arrives on standard input: far cheaper than a new Python."""
+    # A service manager signals every process at once, and the holder may want to drain.
+    for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # keepers leave no zombies
+    take_watchdog_name()
+    requests = socket.socket(fileno=0)
+    while descriptors := socket.recv_fds(requests, 1, _MOST_DESCRIPTORS)[1]:
+        with suppress(OSError):  # the holder then sees its socket close
+            requests.send(b"\n")
+            if os.fork() == 0:
+                try:
+                    os.dup2(1, 0)
+                    for descriptor in descriptors:
+                        os.set_inheritable(descriptor, False)
+                    holder, _marker, *streams = descriptors  # the marker stays locked for as long as it is open here
+                    _keep(socket.socket(fileno=holder), streams, clock)
+                finally:
+                    os._exit(0)
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
 class KeeperState(Enum):
     GATED = auto()
     RUNNING = auto()
     FROZEN = auto()
 
 
-def keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
+def _keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
     if not (message := read_message(holder.fileno())):
         return
     launch = Launch(*message[1:])
@@ -48,6 +73,8 @@ def keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
 
 
 class _Keeper:
+    """The parent of one command. It outlasts all of its processes, and keeps the times that it was last given."""
+
     def __init__(self, holder: socket.socket, launch: Launch, descriptors: list[int], clock: int) -> None:
         self._holder: socket.socket | None = holder
         self._received = bytearray()

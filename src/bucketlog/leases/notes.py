@@ -1,0 +1,55 @@
+"""Where a checkout's processes leave each other notes about leases."""
+
+import fcntl
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout
+from bucketlog.local.disk import replace_file
+
+
+class Stamp(Struct, frozen=True):
+    """The content of a deadline file. Its times are on the clock that `boot_id` names."""
+
+    boot_id: str
+    generation: int
+    warn_at: float  # when processes get SIGTERM, unless it `can_resume`
+    deadline: float
+    booted_at: float | None = None  # the wall clock less that clock
+    can_resume: bool = False  # past the deadline the work is suspended, and may go on under a later generation
+
+    def slept_s(self, now: float, wall_time: float) -> float:
+        """How far the wall clock has jumped ahead since. In some virtual machines nothing else shows a sleep."""
+        return 0.0 if self.booted_at is None else max(0.0, wall_time - now - self.booted_at)
+
+
+def marker_of(deadline_file: Path) -> Path:
+    """The file that the command's keeper holds a lock on."""
+    return deadline_file.with_name(deadline_file.name.replace("deadline-", "command-", 1))
+
+
+def leases_folder(checkout: Checkout) -> Path:
+    return checkout.folder / "leases"
+
+
+def write_note(path: Path, content: bytes) -> None:
+    """It is not synced, since no note outlives a boot."""
+    replace_file(path, content, str(os.getpid()))
+
+
+def remove_note(path: Path) -> None:
+    with suppress(OSError):
+        path.unlink()
+
+
+def is_abandoned(path: Path) -> bool:
+    """Whether the note is there, and the process that held a lock on it is not."""
+    try:
+        with open(path, "rb") as note:
+            fcntl.flock(note, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError:
+        return False
+    return True
