@@ -9,8 +9,8 @@ from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, joined_records, r
 
 from bucketlog import InvalidInput
 from bucketlog.maintenance.census import pace_for
+from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import unwanted_snapshots
-from bucketlog.maintenance.tiers import plan_merges
 from bucketlog.protocol import names
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.index import SnapshotRef

@@ -482,6 +482,6 @@ async def _keep_up_if_overdue(checkout: Checkout) -> list[str]:
 
     if not is_overdue(checkout):
         return []
-    from bucketlog.maintenance.parting import keep_up_briefly
+    from bucketlog.maintenance.maintainer import keep_up_briefly
 
     return list(map(str, await keep_up_briefly(checkout)))

@@ -19,7 +19,7 @@ _LISTED_IMPORTS = 10_000
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 
-class CommitLog:
+class CommitLog(reading.Resumable[list[Commit]]):
     """With `keys`, only the commits that changed that range; rewinds and recoveries may have changed any key."""
 
     def __init__(
@@ -31,23 +31,13 @@ class CommitLog:
         self._system = system
         self._after = after
         self._through: int | None = None  # no later round is still to be read
-        self._read = self._oldest_first if is_forwards else self._newest_first
-        self._batches = self._read()
-
-    async def next_batch(self) -> list[Commit] | None:
-        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
-        try:
-            return await anext(self._batches, None)
-        except BaseException:
-            self._batches = self._read()
-            raise
+        super().__init__(self._oldest_first if is_forwards else self._newest_first)
 
     async def _newest_first(self) -> AsyncGenerator[list[Commit], None]:
         head = await self._checkout.head()
         through = head.position.round if self._through is None else self._through
-        async with aclosing(
-            reading.rounds_backwards(self._checkout, head, head.index.history_round, through)
-        ) as frames:
+        frames = reading.rounds_backwards(self._checkout, head, head.index.history_round, through)
+        async with aclosing(frames):
             async for frame in frames:
                 try:
                     commits = await self._commits_in(head, frame)

@@ -1,7 +1,7 @@
 """The change feed: every change after a commit, in order, with no gap or repeat."""
 
 import math
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from bucketlog.bucket.client import Retry, logger
@@ -20,15 +20,16 @@ Batch = tuple[list[Event], int]  # with the commit through which the feed is the
 
 
 def decoded(changes: Changes, start: bytes, end: bytes, lineage: str, after: int = 0) -> list[Change]:
-    rows: Iterable[tuple[bytes, bytes | None, int]] = zip(changes.keys, changes.values, changes.versions, strict=True)
     return [
         Change(key.decode(), None if value is None else decode_value(value), value is None, commit, lineage)
-        for key, value, commit in rows
+        for key, value, commit in zip(changes.keys, changes.values, changes.versions, strict=True)
         if start <= key < end and commit > after
     ]
 
 
-class Feed:
+class Feed(reading.Resumable[Batch]):
+    """The changes to a range of keys, after one commit and through another, or for ever."""
+
     def __init__(
         self, checkout: Checkout, keys: tuple[bytes, bytes], after: int | Position, through: int | None
     ) -> None:
@@ -40,18 +41,7 @@ class Feed:
         self._chain = after.chain if isinstance(after, Position) else None  # at that round, if known
         self._is_placed = isinstance(after, Position)
         self._import_from = self._start  # how far into an import's records the feed is
-        self._batches = self._follow()
-
-    async def next_batch(self) -> Batch | None:
-        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
-        try:
-            return await anext(self._batches, None)
-        except BaseException:
-            self._batches = self._follow()
-            raise
-
-    async def close(self) -> None:
-        await self._batches.aclose()
+        super().__init__(self._follow)
 
     async def _follow(self) -> AsyncGenerator[Batch, None]:
         """It raises if it cannot start. From then on it waits out any outage."""
@@ -122,11 +112,10 @@ class Feed:
         else:
             events += decoded(await reading.changes_in(checkout, frame), self._start, self._end, lineage, self._commit)
         self._commit = int(min(frame.commit, self._through))
-        yield (
-            (events if self._commit == frame.commit else [e for e in events if e.commit <= self._commit]),
-            self._commit,
-        )
+        if self._commit < frame.commit:
+            events = [event for event in events if event.commit <= self._commit]
+        yield events, self._commit
 
 
 class _RoundsGone(Exception):
-    pass
+    """Unlike `HistoryGone`, this does not yet prove that a commit is lost."""

@@ -3,11 +3,11 @@
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from functools import partial
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout, list_rounds, read_attachments, read_manifest, read_part
-from bucketlog.errors import Corrupt, HistoryGone, InvalidInput
+from bucketlog.errors import HistoryGone, InvalidInput
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import select
 from bucketlog.local.table import Table
@@ -21,6 +21,24 @@ T = TypeVar("T")
 
 _REPLANS = 8
 _ROUNDS_PER_TURN = 256
+
+
+class Resumable(Generic[T]):
+    """Reads batches from a generator that `start` can make again from wherever the last one stopped."""
+
+    def __init__(self, start: Callable[[], AsyncGenerator[T, None]]) -> None:
+        self._start_again, self._batches = start, start()
+
+    async def next_batch(self) -> T | None:
+        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
+        try:
+            return await anext(self._batches, None)
+        except BaseException:
+            self._batches = self._start_again()
+            raise
+
+    async def close(self) -> None:
+        await self._batches.aclose()
 
 
 async def replanning(checkout: Checkout, work: Callable[[Head], Awaitable[T]], head: Head | None = None) -> T:
@@ -118,16 +136,13 @@ async def changes_in(checkout: Checkout, frame: Frame) -> Changes:
 
 async def open_part(checkout: Checkout, ref: PartRef) -> Table:
     """From the local copy if that has the same file, and otherwise from the bucket."""
-    table_set = checkout.scratch()
-    try:
+    with checkout.noting_damage():
         for twin in checkout.view().tables.parts:
             if twin.ref.checksum == ref.checksum:
+                table_set = checkout.scratch()
                 await checkout.env.offload(partial(table_set.take([twin])[0].check, thorough=True))
                 return Table(table_set, ref)
-    except Corrupt as error:
-        checkout.note_damage(error)
-        table_set = checkout.scratch()
-    data = await read_part(checkout.client, ref)
+    table_set, data = checkout.scratch(), await read_part(checkout.client, ref)
     require_room(checkout.env, table_set.path, len(data))
     with disk_errors(table_set.path):
         await checkout.env.offload(partial(table_set.path_of(ref).write_bytes, data))

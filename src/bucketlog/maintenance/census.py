@@ -15,7 +15,7 @@ from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, try_lock
-from bucketlog.maintenance.stagger import staggered_s
+from bucketlog.maintenance.maintainer import staggered_s
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, wrap
 from bucketlog.protocol.index import Configure
 from bucketlog.protocol.proposals import Request

@@ -4,8 +4,8 @@ import enum
 
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
+from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
-from bucketlog.maintenance.tiers import plan_merges
 from bucketlog.protocol.head import Head
 from bucketlog.tuning import Tuning
 
@@ -19,10 +19,9 @@ class Chore(enum.StrEnum):
     COLLECT = "collect"
 
 
-def due_chores(
-    head: Head, clock: Timekeeper, tuning: Tuning, *, is_sealer: bool, only_overdue: bool = False
-) -> list[Chore]:
+def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
+    clock, tuning = checkout.client.clock, checkout.env.tuning
     now = clock.time()
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning))
     merge_factor = 1 if is_sealer else _OVERDUE if only_overdue else 2
@@ -42,14 +41,11 @@ def is_sealer(checkout: Checkout, head: Head) -> bool:
 def is_overdue(checkout: Checkout) -> bool:
     """Only for the process that made the newest round, so that a crowd that exits does not race. No request."""
     head = checkout.health.head
-    if head is None or head.position.round != checkout.health.swapped_round:
-        return False
-    return bool(chores_for(checkout, head, only_overdue=True))
+    return bool(head and head.position.round == checkout.health.swapped_round and chores_for(checkout, head, True))
 
 
 def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool = False) -> list[Chore]:
-    clock, tuning = checkout.client.clock, checkout.env.tuning
-    chores = due_chores(head, clock, tuning, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
+    chores = due_chores(checkout, head, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
     # Every writer waits on a combiner, so it leaves slow work to others.
     return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.health.is_combining]
 

@@ -4,21 +4,23 @@ It first commits a floor. From then on no head can begin to refer to an object n
 floor's head does not refer to are garbage for ever, however long the collector is paused before it deletes them.
 """
 
+import asyncio
 import math
 import re
 from collections.abc import Callable, Sequence
+from contextlib import aclosing, suppress
 from datetime import datetime
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout import Checkout, Fence, read_manifest
-from bucketlog.errors import Error, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.history.reading import replanning
+from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, read_manifest
+from bucketlog.errors import Conflict, Corrupt, Error, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.history.reading import replanning, rounds_backwards
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.maintenance import census
-from bucketlog.maintenance.forgetting import cut_oldest_segment, leave_trail, let_followers_pass
+from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import plan_floor, time_to_age_by
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
@@ -58,6 +60,8 @@ async def collect(
 
 
 class _Collector:
+    """One collection, planned from the head that it began with."""
+
     def __init__(
         self, checkout: Checkout, before: Head, history_s: float | None, remember: bool, fences: Sequence[Fence]
     ) -> None:
@@ -83,10 +87,9 @@ class _Collector:
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
         if self._drops_history:
-            await leave_trail(checkout, self._before, self._oldest.position.round)
-            await let_followers_pass(checkout, self._before, self._oldest.position.round)
+            await _let_go(checkout, self._before, self._oldest.position.round)
         await self._change_history()
-        if await cut_oldest_segment(checkout, self._commit) or self._drops_history:
+        if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
             head = await checkout.head()
             if (floor := self._plan(head).floor) > head.index.floor:
@@ -110,6 +113,15 @@ class _Collector:
         await self._commit(Request(edit=self._floor))
         if self._drops_history:
             self.done.append(f"dropped the history before commit {self._oldest.commit}")
+
+    async def _cut_oldest_segment(self) -> bool:
+        """Replace it if it reaches back past the history. False if there was no need, or it is left for next time."""
+        head = await self._checkout.head()
+        if head.index.segments and head.index.first_round <= head.index.history_round:
+            with suppress(Missing, Corrupt, Conflict):
+                await self._commit(Request(edit=await upload_merged(self._checkout, head, head.index.segments[:1])))
+                return True
+        return False
 
     async def _commit(self, request: Request) -> None:
         await self._checkout.commit(replace(request, lineage=self._before.position.lineage), self._fences)
@@ -177,3 +189,17 @@ async def _leftovers(client: BucketClient, head: Head) -> list[Listed]:
     # Deletes count against the bucket's write limit, so in a burst they wait, unless it never ends.
     spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) else -math.inf
     return found + [post for post in posts if age_s(post) > spared_s]
+
+
+async def _let_go(checkout: Checkout, head: Head, through: int) -> None:
+    """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
+    chains: list[bytes] = []
+    with suppress(Missing, Corrupt):  # dropping history is also how damage is got rid of
+        async with aclosing(rounds_backwards(checkout, head, 0, through)) as frames:
+            async for frame in frames:
+                chains[-1:] = frame.chain, frame.previous
+    if chains:
+        await extend_trail(checkout.client, checkout.store_id, Stretch.ending_at(through, chains[::-1]))
+    recent_s = checkout.env.tuning.inline_recent_s + head.index.poll_s - 1
+    if times := [frame.time for frame in head.frames if frame.round <= through]:
+        await asyncio.sleep(min(recent_s, times[-1] + recent_s - checkout.client.time()))

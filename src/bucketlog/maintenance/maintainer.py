@@ -6,14 +6,17 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
+from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
+from bucketlog.environment import Environment
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
 from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer
-from bucketlog.maintenance.stagger import staggered_s
+from bucketlog.maintenance.merging import merge_segments
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
@@ -23,9 +26,12 @@ from bucketlog.tuning import Tuning
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
 _LOOK_AFTER_ROUNDS = 64
 _LONGEST_REST_S = 3600.0
+_LARGEST_CROWD = 10_000
 
 
 class Maintainer:
+    """Looks at what its process has seen of `head` anyway, so it makes no request while nothing is due."""
+
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._env = checkout.env
@@ -61,8 +67,8 @@ class Maintainer:
             self._looked_at = health.header.position
         if head and is_sealer(self._checkout, head) and head.index.segments[-1].key != self._served_segment:
             self._served_segment = head.index.segments[-1].key
-            return bool(self._due(head, is_sealer=True) and await self._keep_up())
-        is_due = head is not None and bool(self._due(head, is_sealer=False))
+            return bool(due_chores(self._checkout, head, is_sealer=True) and await self._keep_up())
+        is_due = head is not None and bool(due_chores(self._checkout, head, is_sealer=False))
         if not (is_due or self._has_moved_far(self._looked_at, health.header.position)):
             self._act_at = None
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
@@ -75,9 +81,6 @@ class Maintainer:
                 self._head = await self._checkout.head()
                 self._looked_at = self._head.position
         return False
-
-    def _due(self, head: Head, *, is_sealer: bool) -> list[Chore]:
-        return due_chores(head, self._checkout.client.clock, self._tuning, is_sealer=is_sealer)
 
     def _has_moved_far(self, before: Position, now: Position) -> bool:
         """Polls read only the front of `head`, which does not show what is due."""
@@ -116,9 +119,31 @@ async def keep_up(
     checkout: Checkout, *, only_overdue: bool = False, eager: bool = False, fences: Sequence[Fence] = ()
 ) -> list[Chore]:
     """Do what is due, and say what was done. Nothing is, while another process holds the lease."""
+    from bucketlog.leases.acquire import acquire
+
     done: list[Chore] = []
+
+    async def do_the_rest() -> None:
+        for chore in Chore:  # each may make the next due, and the last holder may just have done them all
+            if chore in chores_for(checkout, await checkout.head(), only_overdue, eager):
+                done.append(await _do(checkout, chore, fences))
+
     try:
-        await _do_what_is_due(checkout, only_overdue, eager, fences, done)
+        head = await checkout.head()
+        chores = chores_for(checkout, head, only_overdue, eager)
+        if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
+            done.append(await _do(checkout, chores.pop(0), fences))
+        if chores:
+            lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
+            working, lost = asyncio.create_task(do_the_rest()), asyncio.create_task(lease.lost())
+            try:
+                if working in (await asyncio.wait([working, lost], return_when=asyncio.FIRST_COMPLETED))[0]:
+                    working.result()
+            finally:
+                await stop(working, lost)
+                await lease.abandon()
+    except LeaseHeld:
+        pass
     except Unavailable as error:
         if not done:
             raise
@@ -126,47 +151,13 @@ async def keep_up(
     return done
 
 
-async def _do_what_is_due(
-    checkout: Checkout, only_overdue: bool, eager: bool, fences: Sequence[Fence], done: list[Chore]
-) -> None:
-    from bucketlog.leases.acquire import acquire
-
-    head = await checkout.head()
-    chores = chores_for(checkout, head, only_overdue, eager)
-    if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
-        await _do(checkout, chores.pop(0), fences)
-        done.append(Chore.MERGE)
-    if not chores:
-        return
-    try:
-        lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
-    except LeaseHeld:
-        return
-
-    async def work() -> None:
-        for chore in Chore:  # each may make the next due, and the last holder may just have done them all
-            if chore in chores_for(checkout, await checkout.head(), only_overdue, eager):
-                await _do(checkout, chore, fences)
-                done.append(chore)
-
-    working, lost = asyncio.create_task(work()), asyncio.create_task(lease.lost())
-    try:
-        await asyncio.wait([working, lost], return_when=asyncio.FIRST_COMPLETED)
-        if working.done():
-            working.result()
-    finally:
-        await stop(working, lost)
-        await lease.abandon()
-
-
 def _ttl_s(tuning: Tuning) -> float:
     return min(grants.DEFAULT_TTL_S, tuning.max_ttl_s)
 
 
-async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> None:
+async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> Chore:
     from bucketlog.history.reading import replanning
     from bucketlog.maintenance.collection import collect
-    from bucketlog.maintenance.merging import merge_segments
     from bucketlog.maintenance.snapshots import take_snapshot
 
     logger.info("upkeep: %s", chore)
@@ -177,3 +168,27 @@ async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> None
             await take_snapshot(checkout, fences=fences)
         case Chore.COLLECT:
             await collect(checkout, fences=fences)
+    return chore
+
+
+def staggered_s(env: Environment, longest_s: float) -> float:
+    """Short waits are exponentially rare, so in a crowd of any size the first is well ahead of most of the rest."""
+    return longest_s * max(0.0, 1 + math.log(1 - env.random.random(), _LARGEST_CROWD))
+
+
+async def keep_up_briefly(checkout: Checkout) -> list[Chore]:
+    """For a short-lived writer. Running out of time is noted, or every later command would start the same work."""
+    tuning, note = checkout.env.tuning, checkout.folder / "upkeep-cut-short"
+    with suppress(OSError, ValueError):
+        if abs(checkout.client.time() - float(note.read_text())) < tuning.parting_rest_s:
+            return []
+    try:
+        async with asyncio.timeout(tuning.parting_upkeep_s):
+            return await keep_up(checkout, only_overdue=True)
+    except TimeoutError:
+        logger.warning("the store's upkeep is overdue: run `bucketlog snapshot`, or keep `bucketlog follow` running")
+        with suppress(OSError):
+            note.write_text(str(checkout.client.time()))
+    except Error as error:
+        logger.info("overdue upkeep was left for later: %s", error)
+    return []

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from bucketlog.checkout import Checkout, Fence, read_manifest
-from bucketlog.errors import Conflict, Corrupt
+from bucketlog.errors import Conflict
 from bucketlog.history.reading import replanning
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure
@@ -26,36 +26,29 @@ async def take_snapshot(
         fence.check()
     uploader = Uploader(checkout.client, progress)
     goal = (await checkout.head()).position.commit
+
+    def report(position: Position, commit: int, manifest: Manifest) -> Snapshot:
+        records, lineage = sum(part.count for part in manifest.parts), position.lineage.hex()
+        return Snapshot(commit, lineage, records, len(manifest.parts), manifest.size, uploader.parts, uploader.bytes)
+
+    async def report_newest(head: Head) -> Snapshot:
+        newest = head.index.snapshots[-1]
+        return report(head.position, newest.commit, await read_manifest(checkout.client, newest))
+
     for _ in range(_TRIES):
         head, view = await current(checkout)
         if head.index.snapshots[-1].commit >= goal and not full:
-            return await _newest(checkout, uploader)
+            return await replanning(checkout, report_newest)
         try:
-            parts = await parts_of(checkout, view)
-            now = await checkout.head()
-            lenders = [] if full else now.index.snapshots[-1:]
-            uploaded = await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
-            edit = uploaded.edit(view.position, head.index, checkout.client.time())
-            await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
-        except Corrupt as error:
-            checkout.note_damage(error)
+            with checkout.noting_damage():
+                parts = await parts_of(checkout, view)
+                now = await checkout.head()
+                lenders = [] if full else now.index.snapshots[-1:]
+                uploaded = await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
+                edit = uploaded.edit(view.position, head.index, checkout.client.time())
+                await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
+                return report(view.position, view.position.commit, uploaded.manifest)
         except Conflict:  # overtaken by another snapshot, a reset or a collection
             if full:  # only a later round can hold a second snapshot of the same commit
                 await checkout.commit(Request(edit=Configure()), fences)
-        else:
-            return _report(view.position, view.position.commit, uploaded.manifest, uploader)
     raise Conflict("Other upkeep, or damage to the local copy, kept spoiling the snapshot. Run `bucketlog verify`.")
-
-
-async def _newest(checkout: Checkout, uploader: Uploader) -> Snapshot:
-    async def describe(head: Head) -> Snapshot:
-        snapshot = head.index.snapshots[-1]
-        manifest = await read_manifest(checkout.client, snapshot)
-        return _report(head.position, snapshot.commit, manifest, uploader)
-
-    return await replanning(checkout, describe)
-
-
-def _report(position: Position, commit: int, manifest: Manifest, uploader: Uploader) -> Snapshot:
-    records, lineage = sum(part.count for part in manifest.parts), position.lineage.hex()
-    return Snapshot(commit, lineage, records, len(manifest.parts), manifest.size, uploader.parts, uploader.bytes)

@@ -21,12 +21,12 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.resets.remains import intact_index
 from bucketlog.resets.reset import Replacement, reset_frame
-from bucketlog.resets.salvage import Salvage
+from bucketlog.resets.salvage import Salvage, intact_index
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploader
+from bucketlog.snapshots.verification import listed
 
 _READS_TO_BELIEVE = 4
 
@@ -153,10 +153,8 @@ async def _examine(checkout: Checkout) -> _Found:
 
 
 async def _is_listed_as(checkout: Checkout, fetched: Fetched | None) -> bool:
-    listed = [
-        (entry.etag, entry.size) for entry in await checkout.client.listing(names.HEAD) if entry.key == names.HEAD
-    ]
-    return listed == ([(fetched.etag, len(fetched.body))] if fetched else [])
+    entry = await listed(checkout.client, names.HEAD)
+    return (entry and (entry.etag, entry.size)) == (fetched and (fetched.etag, len(fetched.body)))
 
 
 async def _require_unhealthy(checkout: Checkout, held: Position, found: _Found) -> None:
@@ -179,11 +177,11 @@ async def _require_unhealthy(checkout: Checkout, held: Position, found: _Found) 
 
 def _ancestors(found: _Found, began_at: Position, salvage: Salvage) -> list[Lineage]:
     """Checkouts on a lineage that is left out will be refused, and keep their files."""
-    listed = found.index.lineages if found.index else []
-    ids = [lineage.id for lineage in listed]
+    known = found.index.lineages if found.index else []
+    ids = [lineage.id for lineage in known]
     if began_at.lineage in ids:
-        return [*listed[: ids.index(began_at.lineage) + 1], *salvage.rewinds]
-    return [*listed, Lineage(began_at.lineage, None, "init"), *salvage.rewinds]
+        return [*known[: ids.index(began_at.lineage) + 1], *salvage.rewinds]
+    return [*known, Lineage(began_at.lineage, None, "init"), *salvage.rewinds]
 
 
 def _disputed_rounds(checkout: Checkout, found: _Found, held: Position) -> tuple[int, int] | None:

@@ -1,7 +1,7 @@
 """Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from msgspec import Struct
@@ -10,13 +10,12 @@ from bucketlog.bucket.client import DamagedObject, Missing
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap
-from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.encoding import Kind, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.frames import Frame, decode_frames, whole_frames
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.protocol.position import Position
-from bucketlog.resets.remains import intact_frames
+from bucketlog.snapshots.verification import listed
 from bucketlog.tasks import in_lanes
 
 
@@ -60,7 +59,7 @@ class Salvage:
         except Corrupt:
             pass
         except Missing as missing:
-            if any(entry.key == missing.key for entry in await self._client.listing(missing.key)):
+            if await listed(self._client, missing.key):
                 raise
 
     async def _read(self, key: str) -> list[Frame]:
@@ -76,7 +75,7 @@ class Salvage:
                 await self._note_remains(await self._client.read(key, bytes))
 
     async def _note_remains(self, data: bytes) -> None:
-        for frame in await self._checkout.env.offload(partial(intact_frames, data)):
+        for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
             self._note([frame], "")
 
     def _note(self, frames: list[Frame], key: str) -> None:
@@ -118,6 +117,26 @@ class Salvage:
         return False
 
     async def _restore(self, snapshot: SnapshotRef, frames: list[Frame]) -> None:
-        end: Position = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
+        end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         head = Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
         await self._checkout.restore_salvaged(head)
+
+
+def _intact_frames(data: bytes) -> list[Frame]:
+    """Each piece of a damaged object has its own checksum, so it is looked for at every offset."""
+    frames, at = [], 0
+    while at < len(data):
+        try:
+            frames.append(frame := next(whole_frames(data, at, len(data))))
+            at += frame.size
+        except (Corrupt, StopIteration):
+            at += 1
+    return frames
+
+
+def intact_index(head: bytes, store_id: bytes) -> Index | None:
+    start = wrap(Kind.INDEX, store_id, b"", b"")
+    at = head.rfind(start[: start.index(store_id) + len(store_id)])
+    with suppress(Corrupt):
+        return unpack(unwrap_first(Kind.INDEX, head[at:]).payload, Index) if at >= 0 else None
+    return None

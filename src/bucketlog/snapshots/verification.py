@@ -4,7 +4,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import pairwise
 
-from bucketlog.bucket.client import Missing
+from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.view import digest_of
@@ -21,13 +22,12 @@ _PROBLEMS_SHOWN = 10
 
 
 async def verify_checkout(checkout: Checkout) -> Verification:
+    """Damage is repaired from the bucket."""
     check = partial(checkout.env.offload, partial(checkout.check, thorough=True))
     repaired = checkout.health.is_damaged
-    try:
+    with checkout.noting_damage():
         await check()
-    except Corrupt as error:
-        checkout.note_damage(error)
-        repaired = True
+    repaired |= checkout.health.is_damaged
     position = await checkout.sync()
     if repaired:
         await check()
@@ -57,6 +57,11 @@ async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verifi
         "From a checkout that is up to date, `bucketlog snapshot --full` lets others join again, and "
         "`bucketlog gc --keep-history 0` then drops the damaged history."
     )
+
+
+async def listed(client: BucketClient, key: str) -> Listed | None:
+    """A second opinion on an object that cannot be read."""
+    return next((entry for entry in await client.listing(key) if entry.key == key), None)
 
 
 class _Inspection:
@@ -89,7 +94,7 @@ class _Inspection:
         try:
             await check()
         except Missing as error:  # it names the object, which tells one pass's loss from the next one's
-            if error.key and any(entry.key == error.key for entry in await self._client.listing(error.key)):
+            if error.key and await listed(self._client, error.key):
                 raise  # it is there, and only reading it failed
             self._problems.append(f"{what}, or an object that it refers to, cannot be found ({error.problem})")
         except Corrupt as error:

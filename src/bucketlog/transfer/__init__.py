@@ -1,3 +1,1 @@
-"""Turns a file into one commit: it is cut into chunks of lines, each chunk is parsed and sorted into a run, and
-the runs are committed, as ordinary writes if they are small and otherwise as a new snapshot.
-"""
+"""Import and export. A file is cut into chunks, each is sorted into a run, and the runs become one commit."""

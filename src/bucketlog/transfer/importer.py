@@ -21,13 +21,12 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import END, Writes
 from bucketlog.snapshots.folding import in_thread
-from bucketlog.transfer.csv_rows import CsvRows, read_header
+from bucketlog.transfer.csv_tables import CsvRows, read_header
 from bucketlog.transfer.json_lines import JsonLines
 from bucketlog.transfer.landing import Landing
 from bucketlog.transfer.options import Options
-from bucketlog.transfer.sorting import Merge, Repeats, Run, Sort, refs_of, tables_of, tallies
+from bucketlog.transfer.sorting import Merge, Repeats, Run, Sort, do_jobs, largest_value, refs_of, tables_of, tallies
 from bucketlog.transfer.source import Chunk, File, Source, opened
-from bucketlog.transfer.workers import do_jobs
 from bucketlog.transfer.workspace import Workspace, name_of, sweep_workspaces
 
 T = TypeVar("T")
@@ -36,11 +35,13 @@ _JSON_START: Final = re.compile(rb'\s*(\[\s*)?\{\s*"|\s*\[\s*$')  # no header st
 _MERGED_VALUE_BYTES: Final = 48 << 20  # in one worker, if the largest value were next in every run
 _BLOCKS_BYTES: Final = 768 << 20  # in all workers, if each were writing a block of nothing but the largest value
 
-Progress = Callable[[str, int, int], None]  # the step, and its bytes done and in all (0 if unknown)
+StepProgress = Callable[[str, int, int], None]  # the step, and its bytes done and in all (0 if unknown)
 
 
 class Importer:
-    def __init__(self, checkout: Checkout, file: File, options: Options, progress: Progress | None) -> None:
+    """Sorts the file on a thread and in worker processes, then commits the runs."""
+
+    def __init__(self, checkout: Checkout, file: File, options: Options, progress: StepProgress | None) -> None:
         self._checkout = checkout
         self._env = checkout.env
         self._file = file
@@ -135,8 +136,7 @@ class Importer:
 
     def _few_enough(self, workspace: Workspace, runs: list[Run], stop: threading.Event) -> list[Run]:
         """Building parts holds a batch of every run in memory, in each worker."""
-        largest = max((run.largest_value for run in runs), default=1)
-        most = min(self._env.tuning.import_merged_runs, _MERGED_VALUE_BYTES // largest)
+        most = min(self._env.tuning.import_merged_runs, _MERGED_VALUE_BYTES // largest_value(runs))
         while len(runs) > most:
             width = max(2, min(most, isqrt(len(runs)) + 1))
             jobs = [Merge(runs[at : at + width]) for at in range(0, len(runs), width)]
@@ -152,14 +152,13 @@ class Importer:
         return runs
 
     def _merging_workers(self, runs: list[Run]) -> int:
-        largest = max((run.largest_value for run in runs), default=1)
-        return min(worker_count(), max(1, _BLOCKS_BYTES // (largest * self._env.tuning.block_records)))
+        return min(worker_count(), max(1, _BLOCKS_BYTES // (largest_value(runs) * self._env.tuning.block_records)))
 
     async def _commit(self, workspace: Workspace, runs: list[Run], message: str, fences: Sequence[Fence]) -> Decision:
         checkout, tables = self._checkout, tables_of(workspace.table_set, runs)
         if await self._is_small(runs, tables):
-            writes = await self._env.offload(partial(_writes_of, tables))
-            return await checkout.commit(Request(writes, message=message), fences)
+            records = await self._env.offload(lambda: concatenate(merge(table.stream(b"", END) for table in tables)))
+            return await checkout.commit(Request(Writes(records.keys, records.values), message=message), fences)
         self._progress("merging", 0, 0)
         return await Landing(checkout, workspace, tables, partial(self._progress, "uploading")).commit(message, fences)
 
@@ -177,8 +176,3 @@ def _popped(items: list[T]) -> Iterator[T]:
     """Without keeping their chunks in memory."""
     while items:
         yield items.pop(0)
-
-
-def _writes_of(tables: list[Table]) -> Writes:
-    records = concatenate(merge(table.stream(b"", END) for table in tables))
-    return Writes(records.keys, records.values)

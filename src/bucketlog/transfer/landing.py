@@ -34,10 +34,11 @@ class _Uploads(Struct):
 
 
 class Landing:
+    """The last run wins. Their records have version 0, which becomes the commit's."""
+
     def __init__(
         self, checkout: Checkout, workspace: Workspace, runs: Sequence[Table], progress: Progress | None = None
     ) -> None:
-        """The last run wins. Their records have version 0, which becomes the commit's."""
         self._checkout = checkout
         self._env = checkout.env
         self._workspace = workspace
@@ -90,7 +91,7 @@ class Landing:
         is_recent = 0 <= now.log_bytes - built.at.log_bytes <= self._env.tuning.carried_bytes
         if not (is_recent and self._workspace.holds(built.parts)):
             return None
-        # On a shelf of the checkout's, where its restore after the commit will find them.
+        # In a table set of the checkout's, where its restore after the commit will find them.
         parts = self._checkout.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
         return Replacement(parts, built.at)
 

@@ -1,17 +1,21 @@
-"""How the caller says that a file is to be read."""
+"""How the caller says that a file is to be read, and the types that it may give to a table's columns."""
 
 import io
-from collections.abc import Mapping
+import re
+from collections.abc import Callable, Mapping
 from pathlib import PurePath
-from typing import Final
+from typing import Any, Final
 
 from msgspec import Struct
 
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_text
-from bucketlog.transfer.cell_types import TYPES
+from bucketlog.protocol.json_text import decode_input
+from bucketlog.protocol.numbers import read_fraction
 
 _FORMAT_BY_SUFFIX: Final = {".csv": "csv", ".tsv": "tsv", ".jsonl": "jsonl", ".ndjson": "jsonl"}
+_INTEGER: Final = re.compile(r"[+-]?[0-9]+")
+_DECIMAL: Final = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
 
 
 class Options(Struct, frozen=True):
@@ -58,3 +62,42 @@ def format_of(file: object, key: str | None) -> str | None:
 def _require_choice(what: str, given: object, *choices: str | None) -> None:
     if given not in choices:
         raise InvalidInput(f"There is no {what} {given!r}. Choose {' or '.join(filter(None, choices))}.")
+
+
+def _integer(cell: str) -> int:
+    whole, _, fraction = cell.partition(".")
+    if not _INTEGER.fullmatch(whole) or fraction.strip("0"):
+        raise ValueError
+    return int(whole)
+
+
+def _float(cell: str) -> float:
+    if not _DECIMAL.fullmatch(cell):
+        raise ValueError
+    return read_fraction(cell)
+
+
+def _number(cell: str) -> float:
+    return int(cell) if _INTEGER.fullmatch(cell) else _float(cell)
+
+
+def _boolean(cell: str) -> bool:
+    return ("false", "true", "0", "1", "no", "yes").index(cell.lower()) % 2 == 1
+
+
+# Each type's converter, and how its cells are written.
+TYPES: Final[dict[str, tuple[Callable[[str], Any], str]]] = {
+    "int": (_integer, "a whole number such as -1234"),
+    "float": (_float, "a number such as -1234.5"),
+    "number": (_number, "a number such as -1234.5"),
+    "bool": (_boolean, "true, false, yes, no, 1 or 0"),
+    "json": (lambda cell: decode_input(cell.encode()), "a JSON document with no field repeated"),
+}
+
+
+def convert_cell(cell: str, column: str, type: str) -> Any:
+    convert, example = TYPES[type]
+    try:
+        return convert(cell) if cell else None
+    except (ValueError, RecursionError):
+        raise InvalidInput(f"Column {column!r} holds {cell[:60]!r}, which is not {example}") from None

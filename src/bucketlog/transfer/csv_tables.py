@@ -1,26 +1,157 @@
-"""Parses CSV and TSV. Each row becomes an object by column name, under the key in one of its cells."""
+"""Parses CSV and TSV. Each row becomes an object by column name, and no stray quote may swallow rows."""
 
+import csv
+import io
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, count
-from typing import Any, Final
+from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.documents import encode_text, require_value_limits
+from bucketlog.protocol.documents import MAX_VALUE_BYTES, encode_text, require_value_limits
 from bucketlog.protocol.json_text import encode_decoded
-from bucketlog.transfer.cell_types import convert_cell
-from bucketlog.transfer.csv_cells import Dialect, Unclosed, rows, settle_quoting, split, whole_rows
 from bucketlog.transfer.json_lines import Pairs
-from bucketlog.transfer.options import Options
-from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk
+from bucketlog.transfer.options import Options, convert_cell
+from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
 
+if TYPE_CHECKING:
+    from _csv import Reader
+
+_SAMPLE_BYTES: Final = 1 << 20
+_IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
 _BATCH_ROWS: Final = 1000
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
+
+
+class BadQuotes(BadLine):
+    """The row might make sense if its quotes were text."""
+
+
+class Unclosed(BadQuotes):
+    """The row may go on in the next chunk."""
+
+
+class Dialect(Struct, frozen=True):
+    delimiter: str
+    quoting: str | None  # None is "double", but doubts a quoted cell that seems to hold rows
+    is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
+    width: int = 0  # of the header, once that is known
+
+
+def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]]:
+    """Each row that is not blank, with the number of its first line and of the line after it."""
+    line, has_ended = chunk.first_line, False
+    raw_lines: list[bytes] = []
+
+    def end() -> Iterator[str]:
+        nonlocal has_ended
+        has_ended = True
+        yield from ()
+
+    reader = _reader(chunk, dialect, end())
+    try:
+        for cells in reader:
+            next_line = chunk.first_line + reader.line_num
+            if next_line > line + 1 and dialect.quoting is None and not _is_prose(cells, dialect):
+                raw_lines = raw_lines or chunk.data.split(b"\n")
+                if _are_rows(raw_lines[line - chunk.first_line : reader.line_num], dialect):
+                    raise BadQuotes(
+                        line,
+                        f"A quote opens in this row and closes in line {next_line - 1}, but each of those lines looks "
+                        f"like a row of its own. {_IF_TEXT}; if they are one cell, --quoting double",
+                    )
+            if any(map(str.strip, cells)):
+                yield line, next_line, cells
+            line = next_line
+    except UnicodeDecodeError:
+        text_of(chunk.data, chunk.first_line)
+        raise
+    except csv.Error as error:
+        if has_ended:
+            raise Unclosed(line, f"A quote opens in this row and is never closed. {_IF_TEXT}") from None
+        reason = f"This row is not valid CSV ({str(error).partition(' - ')[0]})"
+        raise BadQuotes(line, reason if dialect.quoting == "none" else f"{reason}. {_IF_TEXT}") from None
+
+
+def _reader(chunk: Chunk, dialect: Dialect, then: Iterable[str] = ()) -> "Reader":
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_VALUE_BYTES))  # the module has one limit for the process
+    return csv.reader(
+        chain(map(bytes.decode, io.BytesIO(chunk.data)), then),
+        delimiter=dialect.delimiter,
+        skipinitialspace=dialect.is_spaced,
+        quoting=csv.QUOTE_NONE if dialect.quoting == "none" else csv.QUOTE_MINIMAL,
+        strict=True,
+    )
+
+
+def _is_prose(cells: list[str], dialect: Dialect) -> bool:
+    """As in an address, where the commas that make a line look like a row each have a space after them."""
+    text, mark = "".join(cell for cell in cells if "\n" in cell), dialect.delimiter
+    return mark in ",;" and not dialect.is_spaced and 0 < text.count(mark) == text.count(f"{mark} ")
+
+
+def _are_rows(lines: Iterable[bytes], dialect: Dialect) -> bool:
+    """Whether each line has a cell for every column, if quotes are text."""
+    delimiter = dialect.delimiter.encode()
+    return {line.count(delimiter) + 1 for line in lines if line.strip()} == {dialect.width}
+
+
+def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, Iterator[Chunk]]:
+    """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
+    held: list[Chunk] = []
+    size = 0
+    while size < _SAMPLE_BYTES and (chunk := next(chunks, None)):
+        held.append(chunk)
+        size += len(chunk.data)
+    try:
+        _check_quotes(sample := Chunk(1, b"".join(chunk.data for chunk in held)), dialect)
+    except BadLine as error:
+        may_close_later = isinstance(error, Unclosed) and size >= _SAMPLE_BYTES
+        if isinstance(error, BadQuotes) and not may_close_later and _are_rows(io.BytesIO(sample.data), dialect):
+            dialect = replace(dialect, quoting="none")
+    return dialect, chain(held, chunks)
+
+
+def _check_quotes(chunk: Chunk, dialect: Dialect) -> None:
+    if dialect.quoting == "none" or b'"' not in chunk.data:
+        return
+    with suppress(csv.Error, UnicodeDecodeError):  # one process does this for all the workers, so it must be quick
+        if sum(map(bool, _reader(chunk, dialect))) == chunk.data.count(b"\n"):
+            return
+    for _ in _rows(chunk, dialect):
+        pass
+
+
+def _split(chunk: Chunk, line: int) -> tuple[Chunk, Chunk]:
+    """The lines before that one, and the rest."""
+    rest = chunk.data.split(b"\n", line - chunk.first_line)[-1]
+    return Chunk(chunk.first_line, chunk.data[: len(chunk.data) - len(rest)]), Chunk(line, rest)
+
+
+def _whole_rows(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
+    """A quoted cell may hold line breaks, so a row that a chunk ends in moves to the next."""
+    rest = Chunk(0, b"")
+    for chunk in chunks:
+        if rest.data:
+            chunk, rest = Chunk(rest.first_line, rest.data + chunk.data), Chunk(0, b"")
+        try:
+            _check_quotes(chunk, dialect)
+        except Unclosed as error:
+            chunk, rest = _split(chunk, error.line)
+            if len(rest.data) > MAX_LINE_BYTES:
+                raise
+        except BadLine:
+            yield chunk  # in which parsing may find an earlier one
+            raise
+        if chunk.data:
+            yield chunk
+    if rest.data:
+        yield rest
 
 
 class _Header(Struct, frozen=True):
@@ -73,7 +204,7 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def parse(self, chunk: Chunk) -> Iterator[Pairs]:
         keys, values = [], []
-        for line, _, cells in rows(chunk, self.dialect):
+        for line, _, cells in _rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
@@ -110,7 +241,7 @@ def read_header(
     start, delimiters = Chunk(1, b""), "\t" + _DELIMITERS if options.format == "tsv" else _DELIMITERS
     for chunk in chunks:
         if not start.data and (sep := _SEP_LINE.match(chunk.data)):
-            delimiters, chunk = sep[1].decode(), split(chunk, chunk.first_line + sep[0].count(b"\n"))[1]
+            delimiters, chunk = sep[1].decode(), _split(chunk, chunk.first_line + sep[0].count(b"\n"))[1]
         start = Chunk(start.first_line, start.data + chunk.data) if start.data else chunk
         if not start.data.strip(b" \r\n" + _DELIMITERS.encode()):
             start = Chunk(1, b"")
@@ -122,12 +253,12 @@ def read_header(
                 continue
             raise
         layout = _layout(header, key, options)
-        header_text, rest = split(start, header.next_line)
+        header_text, rest = _split(start, header.next_line)
         dialect, body = layout.dialect, chain([rest], chunks)
         if dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data:
-            dialect, settled = settle_quoting(body, dialect)
+            dialect, settled = _settle_quoting(body, dialect)
             layout, body = replace(layout, dialect=dialect), chain(settled)
-        return layout, whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), dialect)
+        return layout, _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), dialect)
     if start.data:
         _best_header(start, key, delimiters, options.quoting)
     raise InvalidInput(f"The file is empty. CSV needs a header with the column {key!r}.")
@@ -146,8 +277,8 @@ def _best_header(chunk: Chunk, key: str, delimiters: str, quoting: str | None) -
 
 def _header(chunk: Chunk, dialect: Dialect) -> _Header:
     no_row: tuple[int, int, list[str]] = chunk.first_line, chunk.first_line, [""]
-    line, next_line, cells = next(rows(chunk, replace(dialect, is_spaced=True)), no_row)
-    later_cells = next(rows(chunk, dialect), no_row)[2][1:]
+    line, next_line, cells = next(_rows(chunk, replace(dialect, is_spaced=True)), no_row)
+    later_cells = next(_rows(chunk, dialect), no_row)[2][1:]
     is_spaced = any(later_cells) and all(cell.startswith(" ") for cell in later_cells if cell)
     dialect = replace(dialect, is_spaced=is_spaced, width=len(cells))
     return _Header(dialect, line, next_line, [cell.strip() for cell in cells])
@@ -166,6 +297,6 @@ def _layout(header: _Header, key: str, options: Options) -> CsvRows:
 def _shortened(chunks: Iterator[Chunk], most_lines: int) -> Iterator[Chunk]:
     for chunk in chunks:
         for _ in range((chunk.data.count(b"\n") - 1) // most_lines):
-            start, chunk = split(chunk, chunk.first_line + most_lines)
+            start, chunk = _split(chunk, chunk.first_line + most_lines)
             yield start
         yield chunk
