@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from bucketlog import InvalidInput
 from bucketlog.jobs import cron, keys, ledger, schedules
-from bucketlog.jobs.schedules import Entry, Terms
+from bucketlog.jobs.schedules import ScheduleEntry, ScheduleTerms
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.environment import EPOCH_S
@@ -203,9 +203,9 @@ async def test_0_1_0_reads_the_mark_as_a_time_before_which_it_owes_nothing(world
 async def test_a_runner_that_lacks_the_zone_leaves_the_schedule_to_others(world, starts, caplog):
     runner = await start_runner(world, "a", starts.definition())
     checkout = runner.db._checkout
-    standing = schedules.started(Terms("* * * * *", "UTC", "latest", Raw(b"null")), EPOCH_S)
+    standing = schedules.started(ScheduleTerms("* * * * *", "UTC", "latest", Raw(b"null")), EPOCH_S)
     record = replace(standing.record, terms=replace(standing.record.terms, timezone="America/Newer"))
-    await checkout.commit(Entry("job", None, None, 0).saving(replace(standing, record=record)))
+    await checkout.commit(ScheduleEntry("job", None, None, 0).saving(replace(standing, record=record)))
     await asyncio.sleep(70)
     await runner.db.jobs.submit("job", "by hand")
     assert (await runner.db.jobs.wait("by hand")).state == "done"

@@ -8,7 +8,7 @@ import pytest
 from msgspec import Raw
 
 from bucketlog.jobs import cron
-from bucketlog.jobs.schedules import Record, Standing, Terms
+from bucketlog.jobs.schedules import ScheduleRecord, ScheduleTerms, Standing
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
 RELEASES = [
@@ -50,5 +50,5 @@ def test_other_zone_data_neither_repeats_a_slot_on_resuming_nor_takes_it_for_a_w
     _, mark = cron.advance("0 2 * * *", "Etc/GMT+7", "latest", cron.mark_at("Etc/GMT+7", nine), nine)
     last = cron.before("0 2 * * *", "America/Los_Angeles", mark)
     assert cron.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
-    terms = Terms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
-    assert Standing(Record(terms), mark).moved_after() <= nine
+    terms = ScheduleTerms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
+    assert Standing(ScheduleRecord(terms), mark).moved_after() <= nine

@@ -18,7 +18,7 @@ from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs import manage as management
 from bucketlog.jobs import submit as submissions
-from bucketlog.jobs.attempt import Attempts
+from bucketlog.jobs.attempt import LiveAttempt
 from bucketlog.jobs.custody import Custody
 from bucketlog.jobs.execution import Executor
 from bucketlog.jobs.manage import UndoneJobs
@@ -151,9 +151,9 @@ async def a_callable_that_will_not_stop_is_forgotten(call, executor, function, j
         ending.straggler = None
 
 
-@plant(Attempts, "_close", breaks=["output logged"], needs=["work", "submit"])
-def what_a_job_raised_goes_into_the_ledger(close, attempts, held, outcome, error, *result):
-    return close(attempts, held, outcome, held.ending.exception or error, *result)
+@plant(LiveAttempt, "_close", breaks=["output logged"], needs=["work", "submit"])
+def what_a_job_raised_goes_into_the_ledger(close, attempt, outcome, error, *result):
+    return close(attempt, outcome, attempt._ending.exception or error, *result)
 
 
 @plant(management, "cancellation", breaks=["write after cancel"], needs=["work", "submit", "cancel or retry"])

@@ -60,7 +60,7 @@ class AsyncScheduleBook:
         from bucketlog.jobs.schedule_changes import change
 
         message = f"pause schedule {require_label(name, 'job name')}"
-        changes = await change(self._database._checkout, lambda plan: plan.pausing(name), message, dry_run)
+        changes = await change(self._database._checkout, lambda plan: plan.switching(name, "paused"), message, dry_run)
         return next(iter(changes), None)
 
     async def resume(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
@@ -69,5 +69,5 @@ class AsyncScheduleBook:
         from bucketlog.jobs.schedule_changes import change
 
         message = f"resume schedule {require_label(name, 'job name')}"
-        changes = await change(self._database._checkout, lambda plan: plan.resuming(name), message, dry_run)
+        changes = await change(self._database._checkout, lambda plan: plan.switching(name, "active"), message, dry_run)
         return next(iter(changes), None)

@@ -11,6 +11,7 @@ from typing import Final
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.protocol.position import Position
@@ -19,43 +20,43 @@ from bucketlog.protocol.records import Entry, prefix_end
 LedgerChange = tuple[bytes, bytes | None, int]
 Waiting = tuple[Lane, int, float]  # lane, version, since when it has been due here
 Place = tuple[Lane, int]  # and the priority that it has here
-Seat = tuple[bytes, float]  # skills as stored, since when it has been idle here
+Slot = tuple[bytes, float]  # capabilities as stored, since when it has been idle here
 
 _REMEMBERED_LANES: Final = 20_000
 _DUE_AT_ONCE: Final = b"[0,"
 _KIND_AT: Final = len(keys.LEDGER)
 _KIND_BYTES: Final = _KIND_AT + 3
-_WAITING, _RUNNING, _IDLE, _MARK, _SKILLS, _GRANT, _JOB = (
+_WAITING, _RUNNING, _IDLE, _MARK, _CAPABILITIES, _GRANT = (
     prefix[:_KIND_BYTES]
-    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.SKILLS, keys.GRANTS, keys.JOB)
+    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.CAPABILITIES, keys.GRANTS)
 )
 
 
 class Board:
-    """Jobs and seats are in the order of the log. Jobs that this runner cannot do are left out."""
+    """Jobs and slots are in the order of the log. Jobs that this runner cannot do are left out."""
 
-    def __init__(self, skills: Capabilities, priorities: Mapping[str, int]) -> None:
-        self._priorities = priorities
+    def __init__(self, capabilities: Capabilities, definitions: Mapping[str, JobDefinition]) -> None:
+        self._priorities = {name: job.priority for name, job in definitions.items()}
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
-        self.change_skills(skills)
+        self.change_capabilities(capabilities)
         self._clear()
 
-    def change_skills(self, skills: Capabilities) -> None:
+    def change_capabilities(self, capabilities: Capabilities) -> None:
         """The next `catch_up` starts afresh."""
-        self.skills = skills
+        self.capabilities = capabilities
         self.position: Position | None = None
         self._places: dict[bytes, Place | None] = {}
         for name in self._priorities:  # now, rather than when the whole fleet meets them at midnight
             self._place(keys.waiting_key((name, None, None), ""))
 
     def _clear(self) -> None:
-        self.seats: dict[bytes, Seat] = {}
+        self.slots: dict[bytes, Slot] = {}
         self.running: dict[bytes, bytes] = {}  # claims by key
         self.orphans: dict[str, float] = {}  # claimed jobs whose grants have closed, and since when
         self.marks: dict[bytes, Entry] = {}
         self.marks_changed = True
-        self._stored_skills: dict[bytes, Entry] = {}
-        self._known_skills: dict[bytes, Capabilities] = {}
+        self._stored_capabilities: dict[bytes, Entry] = {}
+        self._known_capabilities: dict[bytes, Capabilities] = {}
         self._levels: dict[int, dict[bytes, Waiting]] = {}  # due jobs by priority
         self._busiest_level: dict[bytes, Waiting] = {}  # the last one that was needed
         self._last_added: tuple[bytes, dict[bytes, Waiting], Waiting] = b"", {}, (("", None, None), 0, 0)
@@ -74,23 +75,23 @@ class Board:
     def next_due_at(self) -> float:
         return self._due_times[0][0] if self._due_times else math.inf
 
-    def lists_skills(self, hash: str) -> bool:
-        return keys.SKILLS + hash.encode() in self._stored_skills
+    def lists_capabilities(self, hash: str) -> bool:
+        return keys.CAPABILITIES + hash.encode() in self._stored_capabilities
 
-    def unused_skills(self) -> list[tuple[bytes, int]]:
-        used = [ledger.decode(hash, str) for hash, _ in self.seats.values()]
-        used += [ledger.decode(claim, ledger.JobClaim).skills for claim in self.running.values()]
-        kept = {keys.SKILLS + hash.encode() for hash in used}
-        return [(key, version) for key, (_, version) in self._stored_skills.items() if key not in kept]
+    def unused_capabilities(self) -> list[tuple[bytes, int]]:
+        used = [ledger.decode(hash, str) for hash, _ in self.slots.values()]
+        used += [ledger.decode(claim, ledger.JobClaim).capabilities for claim in self.running.values()]
+        kept = {keys.CAPABILITIES + hash.encode() for hash in used}
+        return [(key, version) for key, (_, version) in self._stored_capabilities.items() if key not in kept]
 
-    def skills_of(self, stored_hash: bytes) -> Capabilities | None:
-        if stored_hash not in self._known_skills:
+    def capabilities_of(self, stored_hash: bytes) -> Capabilities | None:
+        if stored_hash not in self._known_capabilities:
             hash = ledger.decode(stored_hash, str)
-            if hash == self.skills.hash:
-                self._known_skills[stored_hash] = self.skills
-            elif stored := self._stored_skills.get(keys.SKILLS + hash.encode()):
-                self._known_skills[stored_hash] = ledger.decode(stored[0], Capabilities)
-        return self._known_skills.get(stored_hash)
+            if hash == self.capabilities.hash:
+                self._known_capabilities[stored_hash] = self.capabilities
+            elif stored := self._stored_capabilities.get(keys.CAPABILITIES + hash.encode()):
+                self._known_capabilities[stored_hash] = ledger.decode(stored[0], Capabilities)
+        return self._known_capabilities.get(stored_hash)
 
     def catch_up(self, checkout: Checkout, now: float) -> None:
         """Reach the local copy's position. Records are read only at first, and after a long gap."""
@@ -118,7 +119,7 @@ class Board:
 
     def _load(self, view: LocalView, now: float) -> None:
         self._clear()
-        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.SKILLS
+        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES
         rows = [row for prefix in prefixes for row in view.scan(prefix, prefix_end(prefix))]
         self._apply(sorted(rows, key=lambda row: row[2]), now)
         waiting = view.scan(keys.WAITING, prefix_end(keys.WAITING))
@@ -132,22 +133,20 @@ class Board:
 
     def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
-        seats, running, orphans = self.seats, self.running, self.orphans
+        slots, running, orphans = self.slots, self.running, self.orphans
         kind_bytes, grant_bytes = _KIND_BYTES, len(keys.GRANTS)
         for key, value, version in changes:
             kind = key[:kind_bytes]
             if kind == _WAITING:
                 if value is not None or self._busiest_level.pop(key, None) is None:
                     self._apply_waiting(key, value, version, now)
-            elif kind == _JOB:
-                pass
             elif kind == _GRANT:
                 if value is None and keys.RUNNING + key[grant_bytes:] in running and key.startswith(keys.GRANTS):
                     orphans[key[grant_bytes:].decode()] = now
             elif kind == _IDLE:
-                seats.pop(key, None)
+                slots.pop(key, None)
                 if value:
-                    seats[key] = value, now
+                    slots[key] = value, now
             elif kind == _RUNNING:
                 if value:
                     running[key] = value
@@ -155,17 +154,13 @@ class Board:
                     running.pop(key, None)
                 if orphans:
                     orphans.pop(key.removeprefix(keys.RUNNING).decode(), None)
-            elif kind == _MARK:
-                self.marks_changed = True
+            elif kind in (_MARK, _CAPABILITIES):
+                self.marks_changed |= kind == _MARK
+                kept = self.marks if kind == _MARK else self._stored_capabilities
                 if value:
-                    self.marks[key] = value, version
+                    kept[key] = value, version
                 else:
-                    self.marks.pop(key, None)
-            elif kind == _SKILLS:
-                if value:
-                    self._stored_skills[key] = value, version
-                else:
-                    self._stored_skills.pop(key, None)
+                    kept.pop(key, None)
 
     def _apply_waiting(self, key: bytes, value: bytes | None, version: int, now: float) -> None:
         start, level, waiting = self._last_added
@@ -196,6 +191,6 @@ class Board:
                 self._places.clear()
             lane = name, _, priority = keys.parse_lane(start)
             self._places[start] = None
-            if self.skills.can_do(lane):
+            if self.capabilities.can_do(lane):
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]

@@ -31,8 +31,8 @@ class JobChore(Struct, frozen=True):
     due_at: float  # by this process's clock
     marks: list[bytes] = []  # of the schedules that are due
 
-    def suits(self, skills: Capabilities) -> bool:
-        return all(key.removeprefix(keys.MARK).decode() in skills.jobs for key in self.marks)
+    def suits(self, capabilities: Capabilities) -> bool:
+        return all(key.removeprefix(keys.MARK).decode() in capabilities.jobs for key in self.marks)
 
 
 class _Expiry(Struct, gc=False):
@@ -46,6 +46,8 @@ class _Expiry(Struct, gc=False):
 
 
 class Chores:
+    """The chores that one runner sees coming."""
+
     def __init__(
         self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
     ) -> None:
@@ -66,12 +68,9 @@ class Chores:
 
     async def requeue_orphans(self) -> None:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.client.clock.latest()
-        request = Request()
-        for entry in await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None):
-            if entry and not entry.is_held:
-                request = ledger.joined(request, ledger.taking_back(entry, now))
-        if request.writes.keys:
-            await self._checkout.commit(request)
+        entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
+        if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
+            await self._checkout.commit(ledger.joined(*requests))
 
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
@@ -79,7 +78,7 @@ class Chores:
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         await checkout.commit(Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger"))
-        unused = self._board.unused_skills()
+        unused = self._board.unused_capabilities()
         expired = await read_whole_ledger(checkout, lambda view: _expired(view, now), None) + unused
         for start in range(0, len(expired), _BATCH_JOBS):
             batch = expired[start : start + _BATCH_JOBS]

@@ -35,7 +35,7 @@ class _TryAgain(Exception):
     pass
 
 
-class Standing(Struct, frozen=True):
+class OwnJob(Struct, frozen=True):
     """A job whose attempt is still this runner's."""
 
     view: LocalView
@@ -78,7 +78,7 @@ class Custody:
         """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
         return await self._persist(self._try_to_regain, also=Conflict)
 
-    async def close(self, ending: Callable[[Standing], Awaitable[tuple[JobRecord, Request]]]) -> JobRecord | None:
+    async def close(self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]]) -> JobRecord | None:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
         Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`.
@@ -87,13 +87,13 @@ class Custody:
 
         async def try_to_close() -> JobRecord | None:
             nonlocal refused
-            if (standing := await self._read()) is None:
+            if (job := await self._read()) is None:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
                 return entry.stored if entry else None
-            stored, extra = await ending(standing)
-            request = ledger.joined(extra, ledger.transition(standing.entry, stored, ""))
+            stored, extra = await ending(job)
+            request = ledger.joined(extra, ledger.transition(job.entry, stored, ""))
             try:
-                await self._commit_end(standing, request, stored)
+                await self._commit_end(job, request, stored)
             except Conflict as conflict:
                 if refused and refused.expect == request.expect:
                     raise
@@ -110,30 +110,30 @@ class Custody:
     def _note_start(self) -> None:
         self.claim = replace(self.claim, first_generation=self.lease.generation)
 
-    async def _commit_end(self, standing: Standing, request: Request, stored: JobRecord) -> None:
+    async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord) -> None:
         """A result needs a live lease, and so do others' writes that have borrowed its fence."""
-        if not self.lease.is_lost and standing.grant == self.lease.grant:
+        if not self.lease.is_lost and job.grant == self.lease.grant:
             await self.lease.release(request)
         elif stored.state == "done" or (stored.state != "cancelled" and borrowers(self._checkout, self.lease.key)):
             await self.regain()
             raise _TryAgain
-        elif standing.grant:
-            await self._checkout.commit(closing(standing.grant, request))
-            await Heartbeat(self._checkout, standing.grant).delete()
+        elif job.grant:
+            await self._checkout.commit(closing(job.grant, request))
+            await Heartbeat(self._checkout, job.grant).delete()
         else:
             await self._checkout.commit(request)
 
     async def _try_to_regain(self) -> bool:
         await self._checkout.sync()
-        standing = await self._read()
-        if standing is None or standing.stored.state == "cancelled":
+        job = await self._read()
+        if job is None or job.stored.state == "cancelled":
             return False
-        entry, changes = standing.entry, dict[bytes, bytes | None]()
+        entry, changes = job.entry, dict[bytes, bytes | None]()
         if entry.claim is None:
-            changes[keys.JOB + self.id.encode()] = ledger.encode(standing.stored)
+            changes[keys.job_key(self.id)] = ledger.encode(job.stored)
             changes[keys.waiting_key(entry.stored.lane, self.id)] = None
         request = Request(ledger.writes_of(changes), expect=entry.unchanged(), message=f"resume job {self.id}")
-        self.lease = await self._obtain(request, standing.grant)
+        self.lease = await self._obtain(request, job.grant)
         self.lease.check()
         if self.tenure:
             self.tenure.resume(self.lease)
@@ -144,29 +144,29 @@ class Custody:
         request = ledger.joined(request, claiming)
         return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, revoked=replaces)
 
-    async def _read(self) -> Standing | None:
-        standing = await self._checkout.read(self._standing, None)
-        if standing and (lineage := standing.view.position.lineage) != self._lineage:
+    async def _read(self) -> OwnJob | None:
+        job = await self._checkout.read(self._own_job, None)
+        if job and (lineage := job.view.position.lineage) != self._lineage:
             # What a recovery left out may be the job's own writes, or another runner's claim.
             lineages = (await self._checkout.head()).index.lineages
             began_at = self.claim.first_generation or self._waiting.version
             if any(each.cause == "recover" and each.commit > began_at for each in lineages):
                 return None
             self._lineage = lineage
-        return standing
+        return job
 
-    def _standing(self, view: LocalView) -> Standing | None:
+    def _own_job(self, view: LocalView) -> OwnJob | None:
         if (entry := ledger.load(view, self.id)) is None:
             return None
         stored = entry.stored
         if entry.claim:
-            if not self.is_mine(entry.attempt("running", None)):
+            if not self.is_mine(entry.claim.attempt("running", None)):
                 return None
-            return Standing(view, entry, stored, read_grant(view, job_lease(self.id)) if entry.is_held else None)
+            return OwnJob(view, entry, stored, read_grant(view, job_lease(self.id)) if entry.is_held else None)
         last = stored.attempts[-1] if len(stored.attempts) > stored.excused else None  # `retry` asks for a new run
         if last and last.outcome == "lost" and self.is_mine(last) and stored.state in ("pending", "lost"):
             restored = replace(stored, state="pending", attempts=stored.attempts[:-1], keep_until=None)
-            return Standing(view, entry, restored, None)
+            return OwnJob(view, entry, restored, None)
         return None
 
     async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:

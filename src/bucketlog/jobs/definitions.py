@@ -28,6 +28,8 @@ JobFunction = Callable[[RunningJob], Any]
 
 
 class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
+    """What a job's name runs, and on what terms. Its fields are the settings of a table in bucketlog.toml."""
+
     command: list[str] | None = None
     function: Any = None  # a callable, run in this process; or "module:name", run in a child
     attempts: int = 3  # starts that it may use if runners die or are stopped

@@ -50,6 +50,8 @@ class Ending(Struct):
 
 
 class Executor:
+    """Runs the code of one runner's jobs."""
+
     def __init__(self, checkout: Checkout, async_in_threads: bool) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout

@@ -9,8 +9,8 @@ LEDGER: Final = SYSTEM + b"jobs/"
 JOB: Final = LEDGER + b"id/"  # + id: its arguments and ended attempts
 WAITING: Final = LEDGER + b"wait/"  # + lane, NUL, id: a pending job
 RUNNING: Final = LEDGER + b"run/"  # + id: written with the grant, so its version is the generation
-IDLE: Final = LEDGER + b"idle/"  # + seat: a place in the line of free runners
-SKILLS: Final = LEDGER + b"skills/"  # + hash: what the runners with that hash can do
+IDLE: Final = LEDGER + b"idle/"  # + slot: a place in the line of free runners
+CAPABILITIES: Final = LEDGER + b"skills/"  # + hash: what the runners with that hash can do
 MARK: Final = LEDGER + b"mark/"  # + name: the time up to which its slots have been submitted
 PRUNED: Final = MARK  # no job has the empty name
 
@@ -33,6 +33,10 @@ def waiting_id(key: bytes) -> str:
     return key.partition(b"\x00")[2].decode()
 
 
+def job_key(id: str) -> bytes:
+    return JOB + id.encode()
+
+
 def running_key(id: str) -> bytes:
     return RUNNING + id.encode()
 
@@ -41,9 +45,9 @@ def grant_key(id: str) -> bytes:
     return GRANTS + id.encode()
 
 
-def seat_key(runner: str, number: int) -> bytes:
+def slot_key(runner: str, number: int) -> bytes:
     return IDLE + f"{runner}/{number}".encode()
 
 
-def runner_of(seat: bytes) -> bytes:
-    return seat.rpartition(b"/")[0]
+def runner_of(slot: bytes) -> bytes:
+    return slot.rpartition(b"/")[0]

@@ -1,5 +1,6 @@
 """A job's records, and the commit that takes it from one state to the next. No I/O."""
 
+from collections.abc import Mapping
 from functools import cached_property
 from typing import Any, Final, TypeVar
 
@@ -62,7 +63,7 @@ class JobClaim(Struct, frozen=True, array_like=True, gc=False):
     """It carries the definition's limits, so that anyone can settle the job if its runner vanishes."""
 
     runner: str
-    skills: str
+    capabilities: str
     started_at: float
     attempts: int
     keep_days: float
@@ -88,25 +89,21 @@ class JobEntry(Struct, frozen=True):
         return self.grant is not None
 
     def unchanged(self) -> list[Expectation]:
-        return [(keys.JOB + self.id.encode(), self.version), (keys.running_key(self.id), self.generation)]
-
-    def attempt(self, outcome: Outcome, ended_at: float | None, **details: Any) -> Attempt:
-        if self.claim is None:
-            raise RuntimeError("an attempt on a job that is not claimed")
-        return self.claim.attempt(outcome, ended_at, **details)
+        return [(keys.job_key(self.id), self.version), (keys.running_key(self.id), self.generation)]
 
     def settled(self, now: float) -> JobRecord:
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
-            attempt = self.attempt("lost", now, error="Its lease ended before it finished.")
+            attempt = self.claim.attempt("lost", now, error="Its lease ended before it finished.")
             return self.stored.abandoned(attempt, self.claim, now)
         return self.stored
 
     def show(self, now: float) -> Job:
         job = self.settled(now)
         state, attempts = job.state, job.attempts
-        if self.is_held:
-            state, attempts = "running" if state == "pending" else state, [*attempts, self.attempt("running", None)]
+        if self.claim and self.is_held:
+            state = "running" if state == "pending" else state
+            attempts = [*attempts, self.claim.attempt("running", None)]
         args, commit = decode_value(job.args), max(self.version, self.generation)
         return Job(
             self.id, job.name, args, state, job.queue, job.priority, job.submitted_at, job.due_at, commit, attempts
@@ -125,7 +122,7 @@ def decode(value: bytes, shape: type[T]) -> T:
 
 
 def load(state: records.State, id: str) -> JobEntry | None:
-    found = state.get(keys.JOB + id.encode())
+    found = state.get(keys.job_key(id))
     return found and entry_of(state, id, decode(found[0], JobRecord), found[1])
 
 
@@ -139,7 +136,7 @@ def entry_of(state: records.State, id: str, stored: JobRecord, version: int) -> 
 
 def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | None]:
     """The writes that put an unclaimed job in the ledger. `sequence` orders the jobs of one commit."""
-    changes: dict[bytes, bytes | None] = {keys.JOB + id.encode(): encode(stored)}
+    changes: dict[bytes, bytes | None] = {keys.job_key(id): encode(stored)}
     if stored.state == "pending":
         changes[keys.waiting_key(stored.lane, id)] = encode((stored.due_at or 0, sequence))
     return changes
@@ -147,9 +144,9 @@ def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | 
 
 def transition(entry: JobEntry, stored: JobRecord, message: str) -> Request:
     """Replace the job and end any claim, if it is still as in `entry`. The caller closes its grant."""
-    id, changes = entry.id.encode(), dict[bytes, bytes | None]()
+    changes: dict[bytes, bytes | None] = {}
     if entry.claim:
-        changes[keys.RUNNING + id] = None
+        changes[keys.running_key(entry.id)] = None
     elif entry.stored.state == "pending":
         changes[keys.waiting_key(entry.stored.lane, entry.id)] = None
     return Request(writes_of(changes | store(entry.id, stored)), expect=entry.unchanged(), message=message)
@@ -162,16 +159,17 @@ def taking_back(entry: JobEntry | None, now: float) -> Request:
     return transition(entry, replace(entry, grant=None).settled(now), f"job {entry.id}: its lease ended")
 
 
-def writes_of(changes: dict[bytes, bytes | None]) -> Writes:
+def writes_of(changes: Mapping[bytes, bytes | None]) -> Writes:
     return Writes(list(changes), list(changes.values()))
 
 
-def joined(request: Request, other: Request) -> Request:
-    """Both in one commit. They must write different keys."""
-    writes = Writes(request.writes.keys + other.writes.keys, request.writes.values + other.writes.values)
-    return replace(
-        request, writes=writes, expect=request.expect + other.expect, message=request.message or other.message
-    )
+def joined(*requests: Request) -> Request:
+    """All in one commit. They must write different keys, and only the first may do more than write and expect."""
+    written = [key for each in requests for key in each.writes.keys]
+    writes = Writes(written, [value for each in requests for value in each.writes.values])
+    expect = [expectation for each in requests for expectation in each.expect]
+    message = next((each.message for each in requests if each.message), "")
+    return replace(requests[0], writes=writes, expect=expect, message=message)
 
 
 class Capabilities(Struct, frozen=True, dict=True):

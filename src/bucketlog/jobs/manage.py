@@ -30,30 +30,20 @@ async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T]
     return await checkout.repairing(read)
 
 
-def all_entries(state: records.State) -> Iterator[JobEntry]:
-    for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB)):
-        yield ledger.entry_of(state, key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
-
-
 def list_jobs(
     ledger_state: records.State, state: str | None, name: str | None, limit: int | None, now: float
 ) -> list[Job]:
     """Oldest first. A limit keeps the newest."""
     if state is not None and state not in get_args(JobState):
         raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
-    named = (entry.show(now) for entry in all_entries(ledger_state) if name in (None, entry.stored.name))
+    named = (entry.show(now) for entry in _entries(ledger_state) if name in (None, entry.stored.name))
     jobs = (job for job in named if state in (None, job.state))
     return sorted(jobs if limit is None else heapq.nlargest(limit, jobs, key=_age), key=_age)
 
 
 def latest_failures(state: records.State, limit: int, now: float) -> list[Job]:
     """The jobs that ended last as `failed` or `lost`. It decodes few of the others."""
-    entries = (
-        JobEntry(key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
-        for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB))
-        if b'"failed"' in value or b'"lost"' in value
-    )
-    ended = (entry for entry in entries if entry.stored.state in ("failed", "lost"))
+    ended = (entry for entry in _entries(state, b'"failed"', b'"lost"') if entry.stored.state in ("failed", "lost"))
     return [entry.show(now) for entry in heapq.nlargest(limit, ended, key=lambda entry: entry.version)]
 
 
@@ -90,6 +80,13 @@ def retrial(entry: JobEntry, now: float) -> Request | None:
     elif stored.due_at is None:
         return None
     return ledger.transition(entry, replace(stored, due_at=None), f"retry job {entry.id}")
+
+
+def _entries(state: records.State, *words: bytes) -> Iterator[JobEntry]:
+    """Given words, only the jobs whose records hold one of them."""
+    for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB)):
+        if not words or any(word in value for word in words):
+            yield ledger.entry_of(state, key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
 
 
 def _age(job: Job) -> tuple[float, str]:

@@ -1,10 +1,10 @@
-"""Decides which job each of a runner's free seats should claim, and when, so that runners do not race.
+"""Decides which job each of a runner's free slots should claim, and when, so that runners do not race.
 
-Free seats and due jobs each form a line in the log, and the nth seat takes the nth job that it can do. Both lines
+Free slots and due jobs each form a line in the log, and the nth slot takes the nth job that it can do. Both lines
 grow at the back, and a claim removes one pair, so runners that see different commits still agree.
 
-A seat may belong to a dead runner. So seats with no job stand behind those that have one, in columns: each steps
-in after a delay that grows with its depth, and its claim removes the seats that let their turn pass.
+A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
+in after a delay that grows with its depth, and its claim removes the slots that let their turn pass.
 """
 
 import math
@@ -22,7 +22,7 @@ _OVERDUE_PATIENCES: Final = 8
 
 
 class Offer(Struct, frozen=True):
-    seat: bytes
+    slot: bytes
     job: bytes  # its key in the waiting line
     version: int
     at: float  # claim no sooner
@@ -36,55 +36,55 @@ class ClaimTiming(Struct, frozen=True):
 
     def turn_at(self, since: float, ahead: Iterable[bytes]) -> float:
         """However many are dead, the wait is logarithmic; and few step in before they can see the winner."""
-        if depth := len({runner_of(seat) for seat in ahead}):
+        if depth := len({runner_of(slot) for slot in ahead}):
             return max(since, self.in_touch_since) + self.patience_s * (1 + math.log2(depth) / 3)
         return -math.inf
 
 
 def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> list[Offer]:
-    """What my seats should claim. `luck` is uniform in [0, 1)."""
-    jobs = list(islice(board.due_jobs(), len(board.seats)))
-    wanted = sum(seat in board.seats for seat in mine) if jobs else 0
+    """What my slots should claim. `luck` is uniform in [0, 1)."""
+    jobs = list(islice(board.due_jobs(), len(board.slots)))
+    wanted = sum(slot in board.slots for slot in mine) if jobs else 0
     found: list[Offer] = []
-    matched: dict[int, tuple[bytes, float]] = {}  # by job: its seat, and since when it has been that seat's turn
+    matched: dict[int, tuple[bytes, float]] = {}  # by job: its slot, and since when it has been that slot's turn
     spares: dict[int, list[bytes]] = {}
     overdue: list[bytes] = []
     choices: dict[bytes, Iterator[int]] = {}
-    for seat, (skills, idle_since) in board.seats.items():
+    for slot, (capabilities, idle_since) in board.slots.items():
         if len(found) == wanted:
             break
-        if skills not in choices:
-            choices[skills] = _choices(board, skills, jobs, matched)
-        if (number := next(choices[skills], None)) is None:
+        if capabilities not in choices:
+            choices[capabilities] = _choices(board, capabilities, jobs, matched)
+        if (number := next(choices[capabilities], None)) is None:
             continue
         key, (_, version, due_since) = jobs[number]
         if number not in matched:
-            matched[number] = seat, (since := max(idle_since, due_since, timing.in_touch_since))
-            if seat in mine:
-                # A backlog leaves no spares, so about one of the claims under way removes the dead seats.
+            matched[number] = slot, (since := max(idle_since, due_since, timing.in_touch_since))
+            if slot in mine:
+                # A backlog leaves no spares, so about one of the claims under way removes the dead slots.
                 evicts = overdue[:_MOST_EVICTIONS] if luck * (len(matched) - len(overdue)) < 1 else []
-                found.append(Offer(seat, key, version, -math.inf, evicts))
+                found.append(Offer(slot, key, version, -math.inf, evicts))
             elif timing.now - since > _OVERDUE_PATIENCES * timing.patience_s:
-                overdue.append(seat)
+                overdue.append(slot)
             continue
         column = spares.setdefault(number, [matched[number][0]])
-        if seat in mine:
+        if slot in mine:
             if any(other in mine for other in column):
                 wanted -= 1
             else:
                 at = timing.turn_at(matched[number][1], column)
-                found.append(Offer(seat, key, version, at, column[:_MOST_EVICTIONS]))
-        column.append(seat)
+                found.append(Offer(slot, key, version, at, column[:_MOST_EVICTIONS]))
+        column.append(slot)
     return found
 
 
 def _choices(board: Board, hash: bytes, jobs: list[tuple[bytes, Waiting]], matched: Collection[int]) -> Iterator[int]:
-    """The jobs for successive seats with these skills: those still free, and then all of them, over and over."""
-    if (skills := board.skills_of(hash)) is None:
+    """The jobs for successive slots with these capabilities: those still free, and then all of them, over and over."""
+    if (capabilities := board.capabilities_of(hash)) is None:
         return
     doable = []
     for number, (_, (lane, _, _)) in enumerate(jobs):
-        if skills.can_do(lane):
+        if capabilities.can_do(lane):
             doable.append(number)
             if number not in matched:
                 yield number

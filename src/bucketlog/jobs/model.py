@@ -39,6 +39,8 @@ class Attempt(Struct, frozen=True):
 
 
 class Job(Struct, frozen=True):
+    """A job as the ledger showed it at one commit."""
+
     id: str
     name: str
     args: Any
@@ -76,6 +78,8 @@ class RunningJob(Struct, frozen=True):
 
 
 class WorkEvent(Struct, frozen=True):
+    """The start or end of one of a runner's attempts."""
+
     kind: Literal["started"] | Outcome
     id: str
     name: str

@@ -65,7 +65,7 @@ async def keep_deleting_local(checkout: Checkout) -> None:
     def delete_pruned(view: LocalView) -> None:
         for path in entries(_folder(checkout)):
             is_known = path.name.isdecimal() and int(path.name) <= view.position.commit
-            if is_known and not ((tail := _read_local(path)) and view.get(keys.JOB + tail.id.encode())):
+            if is_known and not ((tail := _read_local(path)) and view.get(keys.job_key(tail.id))):
                 os.unlink(path)
 
     while True:

@@ -51,8 +51,10 @@ _FIND_MODULE_TIMEOUT_S: Final = 10.0
 
 
 class Readiness:
+    """Its `capabilities` are the runner's, less the names that it stands aside from."""
+
     def __init__(
-        self, checkout: Checkout, definitions: Mapping[str, JobDefinition], skills: Capabilities, reporter: Reporter
+        self, checkout: Checkout, definitions: Mapping[str, JobDefinition], queues: list[str], reporter: Reporter
     ) -> None:
         self._checkout = checkout
         self._definitions = definitions
@@ -60,7 +62,8 @@ class Readiness:
         self._reasons = reporter.report.cannot_start
         self._retries: dict[str, Retry] = {}
         self._aside_until: dict[str, float] = {}
-        self._all_skills = self.skills = skills
+        self._queues = queues
+        self._update_capabilities()
 
     @property
     def look_again_at(self) -> float:
@@ -78,18 +81,18 @@ class Readiness:
         wait_s = self._retries.setdefault(name, Retry(env)).next_pause_s(_FIRST_LOOK_S, _LONGEST_LOOK_S)
         self._aside_until[name] = env.now() + wait_s
         if not was_aside:
-            self._update_skills()
+            self._update_capabilities()
 
     def note_ran(self, name: str) -> None:
         if name not in self._aside_until:
             self._reasons.pop(name, None)
-            del self._retries[name]
+            self._retries.pop(name, None)
 
     async def look_again(self) -> None:
         for name, until in list(self._aside_until.items()):
             if until <= self._checkout.env.now() and await self._examine(name):
                 del self._aside_until[name]
-                self._update_skills()
+                self._update_capabilities()
 
     async def _examine(self, name: str) -> bool:
         try:
@@ -99,9 +102,9 @@ class Readiness:
             return False
         return True
 
-    def _update_skills(self) -> None:
-        jobs = {name: queue for name, queue in self._all_skills.jobs.items() if name not in self._aside_until}
-        self.skills = Capabilities(jobs, self._all_skills.queues)
+    def _update_capabilities(self) -> None:
+        names = sorted(self._definitions.keys() - self._aside_until.keys())
+        self.capabilities = Capabilities({name: self._definitions[name].queue for name in names}, self._queues)
 
 
 async def require_startable(checkout: Checkout, definition: JobDefinition) -> None:

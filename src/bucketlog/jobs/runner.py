@@ -12,20 +12,18 @@ from bucketlog.bucket.client import Retry
 from bucketlog.checkout import CLOSED, Checkout, LocalView, crowd_delay_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger, output
-from bucketlog.jobs.attempt import Attempts
+from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
-from bucketlog.jobs.ledger import Capabilities
-from bucketlog.jobs.matching import ClaimTiming, offers
+from bucketlog.jobs.matching import ClaimTiming, Offer, offers
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, RECOVERY, Grant, require_ttl
+from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.sweeper import Sweeper
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import show_key
 from bucketlog.tasks import stop
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
@@ -48,34 +46,27 @@ async def work(
     control: WorkControl | None = None,
     on_event: Callable[[WorkEvent], object] | None = None,
 ) -> WorkReport:
+    """Put a runner together, and run it until it is drained, stopped or, if asked, idle."""
     require_number(concurrency, "concurrency", 1, MAX_CONCURRENCY, whole=True)
     path = checkout.folder.parent / CONFIG_NAME if config is None else Path(config).absolute()
     definitions = gather_definitions(path, functions, must_exist=config is not None)
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
-    skills = Capabilities({name: definitions[name].queue for name in sorted(definitions)}, served)
-    control = control or WorkControl()
-
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
-    executor = Executor(checkout, async_in_threads)
-    reporter = Reporter(checkout, on_event, calls_on_loop=not async_in_threads)
-    readiness = Readiness(checkout, definitions, skills, reporter)
-    attempts = Attempts(checkout, name, definitions, readiness, require_ttl(ttl), executor, control, reporter)
-    seats = [keys.seat_key(name, number) for number in range(concurrency)]
+    executor, reporter = Executor(checkout, async_in_threads), Reporter(checkout, on_event, not async_in_threads)
+    readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
+    parts = RunnerParts(checkout, name, definitions, require_ttl(ttl), control, executor, reporter, readiness)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
-        if not grant.name.startswith(JOB_LEASES):
-            return None
-        return ledger.taking_back(
-            ledger.load(view, grant.name.removeprefix(JOB_LEASES)), checkout.client.clock.latest()
-        )
+        entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
+        return ledger.taking_back(entry, checkout.client.clock.latest())
 
     await checkout.sync()
     checkout.follow()
-    runner = Runner(checkout, definitions, readiness, seats, attempts, control, reporter)
+    runner = Runner(parts, concurrency)
     sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())
-    tidying = checkout.in_background(output.keep_deleting_local(checkout))
+    deleting = checkout.in_background(output.keep_deleting_local(checkout))
     running = checkout.in_background(runner.run(until_idle))
     try:
         await asyncio.wait([running])
@@ -83,35 +74,25 @@ async def work(
             raise Error(CLOSED)
         running.result()
     finally:
-        await stop(running, sweeping, tidying)
-        attempts.close()
+        await stop(running, sweeping, deleting)
+        executor.close()
     return await reporter.finish()
 
 
 class Runner:
-    def __init__(
-        self,
-        checkout: Checkout,
-        definitions: Mapping[str, JobDefinition],
-        readiness: Readiness,
-        seats: Sequence[bytes],
-        attempts: Attempts,
-        control: WorkControl,
-        reporter: Reporter,
-    ) -> None:
-        self._checkout = checkout
-        self._env = checkout.env
-        self._readiness = readiness
-        self._reporter = reporter
-        self._seats = seats
-        self._attempts = attempts
-        self._control = control
-        self._board = Board(readiness.skills, {name: job.priority for name, job in definitions.items()})
-        self._chores = Chores(checkout, self._board, definitions, reporter)
-        self._tasks: dict[object, asyncio.Task[None]] = {}  # by seat or by purpose: one at a time of each
+    """Keeps its free slots in line, and starts each claim and chore when its turn comes."""
+
+    def __init__(self, parts: RunnerParts, concurrency: int) -> None:
+        self._parts, self._checkout, self._env = parts, parts.checkout, parts.checkout.env
+        self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
+        self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency)]
+        self._attempts: dict[bytes, LiveAttempt] = {}  # by slot
+        self._board = Board(parts.readiness.capabilities, parts.definitions)
+        self._chores = Chores(parts.checkout, self._board, parts.definitions, parts.reporter)
+        self._tasks: dict[object, asyncio.Task[None]] = {}  # by slot or by purpose: one at a time of each
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()
-        self._joining: list[bytes] = []  # seats whose entry into the line may be on its way
+        self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
 
     def sees_running_jobs(self) -> bool:
         return len(self._board.running) > len(self._board.orphans)
@@ -130,7 +111,9 @@ class Runner:
         finally:
             self._control.listeners.remove(wake)
             await stop(*self._tasks.values())
-            with suppress(Error):  # others remove the seats of a runner that could not
+            for attempt in self._attempts.values():
+                attempt.abandon()
+            with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
 
     def _step(self, until_idle: bool) -> float | None:
@@ -139,9 +122,13 @@ class Runner:
             raise failure
         if (error := self._checkout.health.error) and not isinstance(error, DiskError | Corrupt):
             raise error
-        self._attempts.interrupt_as_needed()
+        if self._control.is_stopping:
+            self._parts.stopping.set()
+        self._attempts = {slot: each for slot, each in self._attempts.items() if each.phase is not Phase.ENDED}
+        for attempt in self._attempts.values():
+            attempt.interrupt_as_needed()
         if self._control.is_draining:
-            if self._tasks.keys().isdisjoint(self._seats):
+            if self._tasks.keys().isdisjoint(self._slots):
                 return None
             self._start(b"leaving", self._leave_line_once)
             return math.inf
@@ -154,8 +141,8 @@ class Runner:
         is_busy = self._board.has_work or any(chore.due_at <= timing.now for chore in chores)
         if until_idle and not is_busy and self._tasks.keys() <= {_JOINING, _POLLING, _LOOKING}:
             return None
-        in_line, absent = self._free_seats()
-        if absent or not self._board.lists_skills(self._board.skills.hash):
+        in_line, absent = self._free_slots()
+        if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
         wake_at = self._board.next_due_at - self._checkout.client.clock.earliest() + timing.now
         if self._readiness.look_again_at <= timing.now:
@@ -164,7 +151,7 @@ class Runner:
             wake_at = min(wake_at, self._readiness.look_again_at)
         for offer in offers(self._board, set(in_line), timing, self._env.random.random()):
             if self._has_come(offer.at, timing):
-                self._start(offer.seat, self._attempts.make, offer)
+                self._start(offer.slot, self._attempt, offer)
             elif offer.at > timing.now:
                 wake_at = min(wake_at, offer.at)
         for chore in chores:
@@ -175,21 +162,34 @@ class Runner:
                 self._start(chore.do, chore.do)
         return wake_at
 
-    def _free_seats(self) -> tuple[list[bytes], list[bytes]]:
-        """Those that stand in line with the skills that this runner now has, and the others."""
-        hash, in_line, absent = ledger.encode(self._board.skills.hash), list[bytes](), list[bytes]()
-        for seat in self._seats:
-            if seat not in self._tasks and not self._attempts.occupies(seat):
-                place = self._board.seats.get(seat)
-                (in_line if place and place[0] == hash else absent).append(seat)
+    async def _attempt(self, offer: Offer) -> None:
+        id = keys.waiting_id(offer.job)
+        waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
+        if not (waiting and waiting[1] == offer.version and entry):
+            raise Conflict(f"The job {id!r} is no longer waiting.")
+        if not await self._readiness.allows(entry.stored.name):
+            return
+        if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts.values()):
+            raise Conflict(f"This runner is still busy with the job {id!r}.")
+        attempt = self._attempts[offer.slot] = LiveAttempt(self._parts, offer.slot, entry)
+        taken = ledger.writes_of(dict.fromkeys([offer.job, offer.slot, *offer.evicts]))
+        await attempt.make(Request(taken, expect=[(offer.job, offer.version)], message=f"start job {id}"))
+
+    def _free_slots(self) -> tuple[list[bytes], list[bytes]]:
+        """Those that stand in line with the capabilities that this runner now has, and the others."""
+        hash, in_line, absent = ledger.encode(self._board.capabilities.hash), list[bytes](), list[bytes]()
+        for slot in self._slots:
+            if slot not in self._tasks and slot not in self._attempts:
+                place = self._board.slots.get(slot)
+                (in_line if place and place[0] == hash else absent).append(slot)
         return in_line, absent
 
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
         health, status = checkout.health, checkout.status()
-        if self._board.skills is not self._readiness.skills:
-            self._board.change_skills(self._readiness.skills)
-        self._board.passed_over = self._attempts.unleased_ids()
+        if self._board.capabilities is not self._readiness.capabilities:
+            self._board.change_capabilities(self._readiness.capabilities)
+        self._board.passed_over = {attempt.id for attempt in self._attempts.values() if attempt.is_unleased}
         self._board.catch_up(checkout, now)
         self._board.release_due(checkout.client.clock.earliest(), now)
         poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)
@@ -208,46 +208,46 @@ class Runner:
     def _turn_at(self, chore: JobChore, timing: ClaimTiming) -> float:
         ahead: list[bytes] = []
         is_able: dict[bytes, bool] = {}
-        for seat, hash in self._places():
-            if keys.runner_of(seat) == keys.runner_of(self._seats[0]):
+        for slot, hash in self._places():
+            if keys.runner_of(slot) == keys.runner_of(self._slots[0]):
                 return timing.turn_at(chore.due_at, ahead)
             if hash not in is_able:
-                skills = self._board.skills_of(hash)
-                is_able[hash] = skills is not None and (skills is self._board.skills or chore.suits(skills))
+                other = self._board.capabilities_of(hash)
+                is_able[hash] = other is not None and (other is self._board.capabilities or chore.suits(other))
             if is_able[hash]:
-                ahead.append(seat)
+                ahead.append(slot)
         return math.inf
 
     def _places(self) -> Iterator[tuple[bytes, bytes]]:
         """Idle runners come first for chores, and then busy ones."""
-        for seat, (hash, _) in self._board.seats.items():
-            yield seat, hash
+        for slot, (hash, _) in self._board.slots.items():
+            yield slot, hash
         for stored in self._board.running.values():
             claim = ledger.decode(stored, ledger.JobClaim)
-            yield keys.seat_key(claim.runner, 0), ledger.encode(claim.skills)
+            yield keys.slot_key(claim.runner, 0), ledger.encode(claim.capabilities)
 
     async def _join_line(self) -> None:
-        _, absent = self._free_seats()
-        changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._board.skills.hash))
+        _, absent = self._free_slots()
+        changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._board.capabilities.hash))
         expect = []
-        if not self._board.lists_skills(self._board.skills.hash):
+        if not self._board.lists_capabilities(self._board.capabilities.hash):
             # A fleet that starts together writes this large record once, and the others try again without it.
-            key = keys.SKILLS + self._board.skills.hash.encode()
-            changes[key], expect = ledger.encode(self._board.skills), [(key, 0)]
+            key = keys.CAPABILITIES + self._board.capabilities.hash.encode()
+            changes[key], expect = ledger.encode(self._board.capabilities), [(key, 0)]
         self._joining = absent
         with suppress(Conflict):
             await self._checkout.commit(Request(ledger.writes_of(changes), expect=expect, message="runner is free"))
         self._joining = []
 
     async def _leave_line_once(self) -> None:
-        """While it drains, jobs must not wait for its free seats."""
+        """While it drains, jobs must not wait for its free slots."""
         await self._leave_line()
         await asyncio.Future()
 
     async def _leave_line(self) -> None:
-        seats = await self._checkout.read(lambda view: [seat for seat in self._seats if view.get(seat)], None)
-        if seats := seats + self._joining:
-            request = Request(ledger.writes_of(dict.fromkeys(seats)), message="runner leaves")
+        slots = await self._checkout.read(lambda view: [slot for slot in self._slots if view.get(slot)], None)
+        if slots := slots + self._joining:
+            request = Request(ledger.writes_of(dict.fromkeys(slots)), message="runner leaves")
             await self._checkout.commit(request, timeout_s=_LEAVING_TIMEOUT_S)
 
     def _start(self, purpose: object, work: Callable[..., Coroutine[Any, Any, Any]], *arguments: object) -> None:
@@ -261,8 +261,7 @@ class Runner:
         try:
             await work(*arguments)
         except Conflict as conflict:
-            is_recovering = conflict.key == show_key(RECOVERY)
-            await Retry(self._env).pause(first_s=4.0 if is_recovering else 0.1)
+            await Retry(self._env).pause(first_s=4.0 if isinstance(conflict, Recovering) else 0.1)
         except (Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError) as error:
             self._reporter.warn(str(error))
             await Retry(self._env).pause(first_s=2.0)

@@ -1,18 +1,18 @@
 """Listing, applying, pausing and resuming schedules."""
 
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from typing import Any, Literal
 
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, InvalidInput, Unavailable
-from bucketlog.jobs import cron, schedules, submit
+from bucketlog.errors import InvalidInput
+from bucketlog.jobs import cron, ledger, schedules, submit
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
+from bucketlog.jobs.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import decode_value, require_commit_size
+from bucketlog.protocol.proposals import Request
 
 Action = Literal["added", "changed", "removed", "paused", "resumed", "unchanged", "kept"]
 
@@ -39,7 +39,7 @@ class ScheduleChange(Struct, frozen=True):
 
 
 class _Step(Struct, frozen=True):
-    entry: Entry
+    entry: ScheduleEntry
     action: Action
     before: Standing | None
     after: Standing | None
@@ -63,7 +63,7 @@ class Planner:
             entry = schedules.load(self._view, name)
             if name not in jobs and entry.record is None:
                 raise InvalidInput(f"No job is named {name!r}, and the store has no schedule of that name.")
-            if name in jobs and (terms := Terms.of(jobs[name])):
+            if name in jobs and (terms := ScheduleTerms.of(jobs[name])):
                 steps.append(self._setting(entry, terms))
             elif (before := self._standing(entry)) and before.record.state != "removed":
                 if name in jobs or prune or names is not None:
@@ -72,32 +72,27 @@ class Planner:
                     steps.append(_Step(entry, "kept", before, before))
         return steps
 
-    def pausing(self, name: str) -> list[_Step]:
+    def switching(self, name: str, state: Literal["active", "paused"]) -> list[_Step]:
         entry = schedules.load(self._view, name)
         if (before := self._standing(entry)) is None or before.record.state == "removed":
             return []
-        if before.record.state == "paused":
+        if before.record.state == state:
             return [_Step(entry, "unchanged", before, before)]
-        return [_Step(entry, "paused", before, before.stopped("paused"))]
-
-    def resuming(self, name: str) -> list[_Step]:
-        entry = schedules.load(self._view, name)
-        if (before := self._standing(entry)) is None or before.record.state == "removed":
-            return []
-        if before.record.state == "active":
-            return [_Step(entry, "unchanged", before, before)]
+        if state == "paused":
+            return [_Step(entry, "paused", before, before.stopped("paused"))]
         return [_Step(entry, "resumed", before, schedules.started(before.record.terms, self._now, before.last_run()))]
 
-    def _setting(self, entry: Entry, terms: Terms) -> _Step:
+    def _setting(self, entry: ScheduleEntry, terms: ScheduleTerms) -> _Step:
         if (before := self._standing(entry)) is None:
-            return _Step(entry, "added", None, entry.standing(self._view, Record(terms), self._now, self._latest))
+            first = entry.standing(self._view, ScheduleRecord(terms), self._now, self._latest)
+            return _Step(entry, "added", None, first)
         if before.record.state == "removed":
             return _Step(entry, "added", before, before.changed(terms, self._now))
         if terms.is_same(before.record.terms):
             return _Step(entry, "unchanged", before, before)
         return _Step(entry, "changed", before, before.changed(terms, self._now))
 
-    def _standing(self, entry: Entry) -> Standing | None:
+    def _standing(self, entry: ScheduleEntry) -> Standing | None:
         if entry.record is None:
             return None
         try:
@@ -106,7 +101,7 @@ class Planner:
             raise InvalidInput(f"Update this machine's zone data to change {entry.name!r}. {error}") from None
         return entry.standing(self._view, entry.record, self._now, self._latest)
 
-    def _as_stored(self, entry: Entry) -> Standing | None:
+    def _as_stored(self, entry: ScheduleEntry) -> Standing | None:
         """It needs neither the time nor the zone, unless 0.1.0 has just moved the mark."""
         if entry.record and isinstance(entry.mark, cron.Mark):
             return Standing(entry.record, entry.mark)
@@ -118,17 +113,17 @@ async def change(
 ) -> list[ScheduleChange]:
     """All in one commit, planned again if a slot is submitted first."""
     await submit.learn_time(checkout)
-    give_up_at = checkout.env.now() + checkout.timeout_s
-    while checkout.env.now() < give_up_at:
-        steps = await checkout.read(lambda view: plan(Planner(checkout, view)), 0)
+    steps: list[_Step] = []
+
+    def saving(view: LocalView) -> Request | None:
+        steps[:] = plan(Planner(checkout, view))
         savings = [step.entry.saving(step.after) for step in steps if step.after and step.after is not step.before]
-        request = schedules.run_all(savings, message)
+        request = ledger.joined(Request(message=message), *savings)
         require_commit_size(len(request.writes.keys), request.writes.size())
-        with suppress(Conflict):
-            if savings and not dry_run:
-                await checkout.commit(request, ambient_fences(checkout))
-            return [_report(step) for step in steps]
-    raise Unavailable("The schedules kept changing, so nothing was written. Try again.")
+        return request if savings and not dry_run else None
+
+    await checkout.update(saving, ambient_fences(checkout))
+    return [_report(step) for step in steps]
 
 
 def _report(step: _Step) -> ScheduleChange:

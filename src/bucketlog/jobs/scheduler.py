@@ -15,7 +15,7 @@ from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.jobs.schedules import Entry, Record, Standing, Terms
+from bucketlog.jobs.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 
@@ -29,10 +29,10 @@ _AT_ONCE: Final = -math.inf
 class _Followed(Struct, gc=False):
     """One name that this runner defines, as the board last showed it."""
 
-    own: Terms | None
+    own: ScheduleTerms | None
     record_key: bytes
     mark_key: bytes
-    entry: Entry
+    entry: ScheduleEntry
     stored: tuple[records.Entry | None, records.Entry | None] | None = None
     is_usable: bool = True  # this machine knows its time zone
     due_at: float = math.inf  # by the bucket's clock
@@ -54,6 +54,8 @@ class _Followed(Struct, gc=False):
 
 
 class Scheduler:
+    """Says when this runner's schedules next fall due, and submits their slots."""
+
     def __init__(
         self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
     ) -> None:
@@ -62,7 +64,7 @@ class Scheduler:
         self._board = board
         self._reporter = reporter
         self._followed = [
-            _Followed(Terms.of(job), schedules.record_key(name), schedules.mark_key(name), Entry(name, None, None, 0))
+            _Followed(ScheduleTerms.of(job), schedules.record_key(name), schedules.mark_key(name), ScheduleEntry(name))
             for name, job in definitions.items()
         ]
         self._started_at = self._planned_at = checkout.env.now()
@@ -97,7 +99,7 @@ class Scheduler:
         size = 0
         for each in self._followed:
             entry, is_due = each.entry, each.due_at <= now or each.moved_after > latest
-            if not is_due or (record := entry.record or (Record(each.own) if each.own else None)) is None:
+            if not is_due or (record := entry.record or (ScheduleRecord(each.own) if each.own else None)) is None:
                 continue
             standing, terms = entry.standing(view, record, now if entry.mark else started_at, latest), record.terms
             slots: list[int] = []
@@ -111,7 +113,7 @@ class Scheduler:
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:
                 break
-        return schedules.run_all([*requests, submit.adding(view, jobs)], "submit scheduled jobs")
+        return ledger.joined(Request(message="submit scheduled jobs"), *requests, submit.adding(view, jobs))
 
     def _plan(self, now: float) -> None:
         differing = []
@@ -122,7 +124,7 @@ class Scheduler:
             if each.stored and record == each.stored[0]:
                 each.entry = each.entry.marked(mark)
             else:
-                each.entry = Entry.of(each.entry.name, record, mark)
+                each.entry = ScheduleEntry.of(each.entry.name, record, mark)
                 each.is_usable = self._is_usable(each.entry)
                 if each.differs():
                     differing.append(each.entry.name)
@@ -137,7 +139,7 @@ class Scheduler:
         self._due_marks = [each.mark_key for each in self._followed if each.due_at == due_at < math.inf]
         self._moved_after = max((each.moved_after for each in self._followed), default=-math.inf)
 
-    def _is_usable(self, entry: Entry) -> bool:
+    def _is_usable(self, entry: ScheduleEntry) -> bool:
         try:
             if entry.record:
                 cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)

@@ -21,10 +21,10 @@ _RECORDS: Final = keys.MARK + b"\x01"
 _USUAL_ZONE_ERROR_S: Final = 3600  # between two releases of the zone data
 _LARGEST_ZONE_ERROR_S: Final = 3 * 3600
 
-State = Literal["active", "paused", "removed"]
+ScheduleState = Literal["active", "paused", "removed"]
 
 
-class Terms(Struct, frozen=True):
+class ScheduleTerms(Struct, frozen=True):
     """All that shapes the slots."""
 
     schedule: str
@@ -33,7 +33,7 @@ class Terms(Struct, frozen=True):
     args: msgspec.Raw
 
     @classmethod
-    def of(cls, job: JobDefinition) -> "Terms | None":
+    def of(cls, job: JobDefinition) -> "ScheduleTerms | None":
         if job.schedule is None:
             return None
         return cls(job.schedule, job.timezone, job.missed, submit.encode_args(job.args))
@@ -42,20 +42,20 @@ class Terms(Struct, frozen=True):
     def depends_on_zone_data(self) -> bool:
         return self.timezone != "UTC" and not cron.runs_every_hour(self.schedule)
 
-    def has_times_of(self, other: "Terms") -> bool:
+    def has_times_of(self, other: "ScheduleTerms") -> bool:
         is_same_zone_and_policy = (self.timezone, self.missed) == (other.timezone, other.missed)
         return is_same_zone_and_policy and cron.fields(self.schedule) == cron.fields(other.schedule)
 
-    def is_same(self, other: "Terms") -> bool:
+    def is_same(self, other: "ScheduleTerms") -> bool:
         is_same_args = self.args == other.args or decode_value(self.args) == decode_value(other.args)
         return is_same_args and self.has_times_of(other)
 
 
-class Record(Struct, frozen=True, omit_defaults=True):
+class ScheduleRecord(Struct, frozen=True, omit_defaults=True):
     """A removed one stays, so that a runner with an old file cannot bring it back."""
 
-    terms: Terms
-    state: State = "active"
+    terms: ScheduleTerms
+    state: ScheduleState = "active"
     since: int = 0  # when it last started or changed
     first: int = 0  # its first slot after that
     last: Mark | None = None  # the last slot before that
@@ -64,7 +64,7 @@ class Record(Struct, frozen=True, omit_defaults=True):
 class Standing(Struct, frozen=True):
     """A schedule and how far it has got."""
 
-    record: Record
+    record: ScheduleRecord
     mark: Mark
 
     def last_run(self) -> Mark | None:
@@ -78,10 +78,10 @@ class Standing(Struct, frozen=True):
             return self.record.since - MARGIN_S
         return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
 
-    def stopped(self, state: State) -> "Standing":
+    def stopped(self, state: ScheduleState) -> "Standing":
         return Standing(replace(self.record, state=state, last=self.last_run()), cron.STOPPED)
 
-    def changed(self, terms: Terms, now: float) -> "Standing":
+    def changed(self, terms: ScheduleTerms, now: float) -> "Standing":
         if self.record.state == "paused" or (self.record.state == "active" and terms.has_times_of(self.record.terms)):
             return Standing(replace(self.record, terms=terms), self.mark)
         return started(terms, now, self.last_run())
@@ -90,30 +90,30 @@ class Standing(Struct, frozen=True):
         return self.record.first < self.mark.slot < cron.STOPPED.slot
 
 
-def started(terms: Terms, now: float, last: Mark | None = None) -> Standing:
+def started(terms: ScheduleTerms, now: float, last: Mark | None = None) -> Standing:
     """It owes nothing for the time before `now`."""
     if last and last.slot > now + _LARGEST_ZONE_ERROR_S:
         last = None  # a wrong clock submitted it
     mark = cron.first_after(terms.schedule, terms.timezone, now, last)
-    return Standing(Record(terms, since=int(now), first=mark.slot, last=last), mark)
+    return Standing(ScheduleRecord(terms, since=int(now), first=mark.slot, last=last), mark)
 
 
-class Entry(Struct, frozen=True):
+class ScheduleEntry(Struct, frozen=True):
     """One name at one position. A store that 0.1.0 has used may have a mark with no record."""
 
     name: str
-    record: Record | None
-    mark: Mark | OldMark | None
-    mark_version: int  # every change writes the mark, so this stands for both
+    record: ScheduleRecord | None = None
+    mark: Mark | OldMark | None = None
+    mark_version: int = 0  # every change writes the mark, so this stands for both
 
     @classmethod
-    def of(cls, name: str, record: records.Entry | None, mark: records.Entry | None) -> "Entry":
-        return cls(name, ledger.decode(record[0], Record) if record else None, None, 0).marked(mark)
+    def of(cls, name: str, record: records.Entry | None, mark: records.Entry | None) -> "ScheduleEntry":
+        return cls(name, ledger.decode(record[0], ScheduleRecord) if record else None).marked(mark)
 
-    def marked(self, mark: records.Entry | None) -> "Entry":
-        return Entry(self.name, self.record, cron.decode(mark[0]) if mark else None, mark[1] if mark else 0)
+    def marked(self, mark: records.Entry | None) -> "ScheduleEntry":
+        return ScheduleEntry(self.name, self.record, cron.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
-    def standing(self, view: LocalView, record: Record, now: float, latest: float) -> Standing:
+    def standing(self, view: LocalView, record: ScheduleRecord, now: float, latest: float) -> Standing:
         """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
 
         `latest` is the latest that it can be, by any clock that is not disproved.
@@ -132,7 +132,7 @@ class Entry(Struct, frozen=True):
             changes[record_key(self.name)] = ledger.encode(standing.record)
         return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
 
-    def _after_old_mark(self, view: LocalView, record: Record, mark: OldMark, now: float) -> Standing:
+    def _after_old_mark(self, view: LocalView, record: ScheduleRecord, mark: OldMark, now: float) -> Standing:
         terms = record.terms
         slot = _newest_slot(view, self.name, mark.through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
@@ -151,21 +151,12 @@ def record_key(name: str) -> bytes:
     return _RECORDS + name.encode()
 
 
-def load(view: LocalView, name: str) -> Entry:
-    return Entry.of(name, view.get(record_key(name)), view.get(mark_key(name)))
+def load(view: LocalView, name: str) -> ScheduleEntry:
+    return ScheduleEntry.of(name, view.get(record_key(name)), view.get(mark_key(name)))
 
 
 def stored_names(view: LocalView) -> Iterator[str]:
     return (key.removeprefix(_RECORDS).decode() for key, _, _ in view.scan(_RECORDS, records.prefix_end(_RECORDS)))
-
-
-def run_all(requests: list[Request], message: str) -> Request:
-    """As `ledger.joined`, in one pass for midnight's many names."""
-    writes = records.Writes(
-        [key for request in requests for key in request.writes.keys],
-        [value for request in requests for value in request.writes.values],
-    )
-    return Request(writes, expect=[each for request in requests for each in request.expect], message=message)
 
 
 def _newest_slot(view: LocalView, name: str, through: int) -> int | None:

@@ -66,7 +66,7 @@ def adding(state: State, jobs: NewJobs) -> Request:
     for sequence, (id, stored) in enumerate(jobs.items()):
         if (existing := ledger.load(state, id)) is None:
             changes |= ledger.store(id, stored, sequence)
-            expect.append((keys.JOB + id.encode(), 0))
+            expect.append((keys.job_key(id), 0))
         elif not _is_same(existing.stored, stored):
             raise OtherJob(
                 f"The job {id!r} exists with another name or other arguments, so nothing was written. Use a new id."

@@ -104,7 +104,8 @@ async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence]
         if is_late:
             raise checkout.client.nothing_written() from error
         if await checkout.read(grants.is_recovering, None):
-            raise Conflict("No lease is granted so soon after `recover`. Try later.", show_key(RECOVERY)) from error
+            refusal = "No lease is granted so soon after `recover`. Try later."
+            raise grants.Recovering(refusal, show_key(RECOVERY)) from error
         raise
     except BaseException:
         lease.stop("its grant was never confirmed")  # if it lands, it expires

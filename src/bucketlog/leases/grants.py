@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.errors import Corrupt, InvalidInput, LeaseLost
+from bucketlog.errors import Conflict, Corrupt, InvalidInput, LeaseLost
 from bucketlog.protocol.documents import encode_text, is_number
 from bucketlog.protocol.names import HEARTBEATS
 from bucketlog.protocol.proposals import Request
@@ -26,6 +26,10 @@ TOO_LATE: Final = "no renewal was confirmed in time"
 
 RECOVERY: Final = SYSTEM + b"lease-recovery"  # while this record exists, nothing is granted
 _GRANTS: Final = SYSTEM + b"leases/"
+
+
+class Recovering(Conflict):
+    """No lease is granted so soon after `recover`."""
 
 
 class Terms(Struct, frozen=True, gc=False):
