@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, Page, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
@@ -179,12 +179,16 @@ class BucketClient:
 
     async def until_answered(self, action: Action, what: str, attempt: Callable[[], Awaitable[T | Unknown]]) -> T:
         """Evidence, or `Unavailable` once patience has run out."""
-        answer: T | Unknown = await self.ask(
-            action, lambda _: attempt(), Deadline(self.env, self.patience_s), what=what
-        )
+        deadline = Deadline(self.env, self.patience_s)
+        answer: T | Unknown = await self.ask(action, lambda _: attempt(), deadline, what=what)
         if isinstance(answer, Unknown):
             raise self.unavailable(what)
         return answer
+
+    async def get(self, key: str) -> Fetched | Unknown:
+        """One try at a whole object."""
+        reply = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+        return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
         """`decode` checks the bytes, and raises `Corrupt` unless they are the object's."""
@@ -192,7 +196,7 @@ class BucketClient:
 
         async def attempt() -> T | Unknown:
             nonlocal misses, damaged
-            reply = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+            reply = await self.get(key)
             if isinstance(reply, Fetched):
                 try:
                     return decode(reply.body)
@@ -202,14 +206,11 @@ class BucketClient:
                         problem = f"{key} is damaged in the bucket: {error}"
                         raise DamagedObject(problem, advice="Run `bucketlog verify`.") from error
                     return Unknown(Hint.FAILED, f"{key}: {error}")
-            if not isinstance(reply, Unknown):
-                return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for")
             misses += reply.hint is Hint.MISSING or reply.code == "AccessDenied"  # S3 may hide a missing key
             if misses >= _MISSES_BEFORE_REPLANNING:
                 self.note_failure(f"read {key}", reply)
-                raise Missing(
-                    f"Could not read {key} ({reply.detail})", key, advice="Try again, or run `bucketlog verify`."
-                )
+                advice = "Try again, or run `bucketlog verify`."
+                raise Missing(f"Could not read {key} ({reply.detail})", key, advice=advice)
             return reply
 
         result = await self.until_answered(Action.READ, f"read {key}", attempt)
@@ -233,7 +234,7 @@ class BucketClient:
             reply = await self.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
             if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
                 # Probably an earlier try of ours, but only its bytes can prove that.
-                found = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+                found = await self.get(key)
                 if isinstance(found, Fetched) and found.body == body:
                     return Stored(found.etag)
             return reply
@@ -248,11 +249,8 @@ class BucketClient:
 
     async def pages(self, prefix: str, after: str = "") -> AsyncIterator[list[Listed]]:
         token: str | None = None
-
-        async def attempt() -> Page | Unknown:
-            return await self.page(prefix, after, token, REQUEST_TIMEOUT_S)
-
         while True:
+            attempt = partial(self.page, prefix, after, token, REQUEST_TIMEOUT_S)
             page = await self.until_answered(Action.LIST, f"list {self.bucket.url}/{prefix}", attempt)
             yield page.entries
             if (token := page.next_token) is None:
@@ -265,6 +263,5 @@ class BucketClient:
     async def delete(self, keys: Sequence[str]) -> None:
         for start in range(0, len(keys), _DELETE_BATCH_KEYS):
             batch = keys[start : start + _DELETE_BATCH_KEYS]
-            await self.until_answered(
-                Action.DELETE, "delete objects", partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S)
-            )
+            delete = partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S)
+            await self.until_answered(Action.DELETE, "delete objects", delete)

@@ -15,10 +15,10 @@ def look_up() -> dict[str, object]:
     try:
         found = botocore.session.Session().get_credentials()
         if found is None:
-            return {"failure": {"problem": _NONE_FOUND, "transient": False}}
+            return {"problem": _NONE_FOUND}
         keys = found.get_frozen_credentials()
     except Exception as error:
-        return {"failure": {"problem": f"no AWS credentials: {_explain(error)}", "transient": _is_transient(error)}}
+        return {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
     credentials = {"key_id": keys.access_key, "secret": keys.secret_key, "token": keys.token or ""}
     if expiry := getattr(found, "_expiry_time", None):  # botocore has no public name for it
         credentials["expires"] = expiry.timestamp()

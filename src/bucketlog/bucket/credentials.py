@@ -16,6 +16,7 @@ from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.settings import plain_profile_keys
 from bucketlog.environment import Environment, with_python_path
 from bucketlog.errors import InvalidInput
+from bucketlog.tasks import stop
 
 LOOKUP_TIMEOUT_S = 60.0
 LOOKUP_GAP_S = 2.0  # the least time between two look-ups
@@ -40,17 +41,15 @@ class Credentials(msgspec.Struct, frozen=True):
         return text
 
 
-class _LookupFailure(msgspec.Struct):
-    problem: str
-    transient: bool
-
-
-class _LookupResult(msgspec.Struct):
+class _Found(msgspec.Struct):
     credentials: Credentials | None = None
-    failure: _LookupFailure | None = None
+    problem: str = ""
+    is_transient: bool = False
 
 
 class CredentialSource:
+    """Holds the keys, and looks them up again before they expire or once they are rejected."""
+
     def __init__(self, environ: Mapping[str, str], env: Environment, unix_time: Callable[[], float]) -> None:
         self._environ = environ
         self._env = env
@@ -86,9 +85,7 @@ class CredentialSource:
             self._refresh_at = min(self._refresh_at, self._looked_up_at + LOOKUP_GAP_S)
 
     async def close(self) -> None:
-        if self._lookup is not None:
-            self._lookup.cancel()
-            await asyncio.wait([self._lookup])
+        await stop(self._lookup)
 
     async def _refresh(self) -> None:
         try:
@@ -101,17 +98,17 @@ class CredentialSource:
             # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
             life_s = result.credentials.expires - self._unix_time()
             self._expires_at = now + life_s if life_s > 0 else math.inf
-        if result.failure is not None:
-            hint = Hint.UNSENT if result.failure.transient else Hint.DENIED
-            self._failure = Unknown(hint, result.failure.problem, code="NoCredentials")
+        else:
+            hint = Hint.UNSENT if result.is_transient else Hint.DENIED
+            self._failure = Unknown(hint, result.problem, code="NoCredentials")
         wait_s = (self._expires_at - now) / 2 if self._held is not None else 0
         self._refresh_at = now + max(wait_s, LOOKUP_GAP_S)
 
-    async def _look_up(self) -> _LookupResult:
+    async def _look_up(self) -> _Found:
         """Runs botocore in a child, which takes its memory with it and can be stopped if it hangs."""
         if keys := plain_profile_keys(self._environ):  # starting botocore would take longer than a whole command
             with suppress(InvalidInput):
-                return _LookupResult(Credentials(*keys))
+                return _Found(Credentials(*keys))
         script = os.path.join(os.path.dirname(__file__), "credential_chain.py")
         environ = with_python_path(self._environ)
         try:
@@ -122,10 +119,10 @@ class CredentialSource:
                     output, _ = await self._env.offload(lambda: child.communicate(timeout=LOOKUP_TIMEOUT_S))
                 finally:
                     child.kill()
-            return msgspec.json.decode(output, type=_LookupResult)
+            return msgspec.json.decode(output, type=_Found)
         except (OSError, subprocess.TimeoutExpired, msgspec.DecodeError) as error:
             problem = f"the look-up of AWS credentials failed ({type(error).__name__}); try `aws configure list`"
-            return _LookupResult(failure=_LookupFailure(problem, transient=True))
+            return _Found(problem=problem, is_transient=True)
 
 
 def _from_variables(environ: Mapping[str, str]) -> Credentials | None:

@@ -1,9 +1,13 @@
 """The checks behind `bucketlog doctor`: what is wrong between this machine and the bucket, and what to do."""
 
 import enum
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from functools import partial
+from typing import TypeVar
+from xml.etree.ElementTree import Element
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
@@ -14,9 +18,14 @@ from bucketlog.bucket.settings import parse_location
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
 
+T = TypeVar("T")
+
 NOTABLE_SKEW_S = 60.0
 _FIRST_CONTACT_S = 10.0
 _SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
+_WRITE_WAS_ALLOWED = 412, 501  # an earlier try landed; the probe explains a 501
+_HIDDEN = 403, 405, 501  # readers are not meant to see the bucket's configuration, and some servers have none
+_NO_HEAD = "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
 _SEE_POLICIES = "docs/storage.md has the policies for writers and for read-only checkouts."
 
 # By error code: the check that failed, what it means, and what to do.
@@ -77,12 +86,12 @@ class _Examination:
     def __init__(self, bucket: S3Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
         self._env = env
-        self._ask = BucketClient(bucket, env, timeout_s).ask
+        self._client = BucketClient(bucket, env, timeout_s)
         self._deadline = Deadline(env, timeout_s)
 
     async def findings(self) -> AsyncIterator[Diagnosis]:
         bucket = self._bucket
-        listing = await self._ask(
+        listing = await self._client.ask(
             Action.LIST,
             lambda wait_s: bucket.list("head", timeout_s=wait_s),
             Deadline(self._env, min(self._deadline.left_s(), _FIRST_CONTACT_S)),
@@ -111,37 +120,23 @@ class _Examination:
         return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
 
     async def _read(self) -> Diagnosis:
-        head = await self._ask(
-            Action.READ,
-            lambda wait_s: self._bucket.get("head", timeout_s=wait_s, length=1),
-            self._deadline,
-            accept=lambda failure: failure.hint is Hint.MISSING,
-        )
+        head = await self._ask(Action.READ, lambda s: self._bucket.get("head", timeout_s=s, length=1), 404)
         if not isinstance(head, Unknown):
             return Diagnosis("read", Severity.OK, "The store's `head` can be read.")
         if head.hint is Hint.MISSING:
-            advice = (
-                "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
-            )
-            return Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", advice)
+            return Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", _NO_HEAD)
         return _missing_permission("read", "s3:GetObject", head)
 
     async def _write(self) -> AsyncIterator[Diagnosis]:
         key = f"probe/{self._env.random.getrandbits(96):024x}"
-        written = await self._ask(
-            Action.PROBE,
-            lambda wait_s: self._bucket.put(key, b"doctor", replaces=CREATE, timeout_s=wait_s),
-            self._deadline,
-            accept=lambda failure: failure.status in (412, 501),  # an earlier try landed; the probe explains a 501
-        )
+        put = partial(self._bucket.put, key, b"doctor", replaces=CREATE)
+        written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
         if isinstance(written, Unknown) and _is_forbidden(written):
             summary = "The credentials may not write, so a checkout that uses them is read-only."
             yield Diagnosis("write", Severity.OK, summary, f"Writing needs s3:PutObject. {_SEE_POLICIES}")
             return
-        deleted = await self._ask(
-            Action.DELETE, lambda wait_s: self._bucket.delete([key], timeout_s=wait_s), self._deadline
-        )
-        if isinstance(written, Unknown) and written.status not in (412, 501):
+        deleted = await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
+        if isinstance(written, Unknown) and written.status not in _WRITE_WAS_ALLOWED:
             yield _missing_permission("write", "s3:PutObject", written)
             return
         if isinstance(deleted, Unknown):
@@ -155,31 +150,21 @@ class _Examination:
         except Unavailable as error:
             yield Diagnosis("conditions", Severity.ERROR, str(error), "Try again with a longer --timeout.")
         else:
-            yield Diagnosis(
-                "conditions", Severity.OK, "The server enforces conditional writes, among racing writers too."
-            )
+            yield Diagnosis("conditions", Severity.OK, "The server enforces conditional writes, even in a race.")
 
     async def _versioning(self) -> Diagnosis:
-        prefix = self._bucket.location.prefix
         advice = f"Give {self._bucket.url} a lifecycle rule that expires noncurrent versions; docs/storage.md has one."
-        versioned = await self._ask(
-            Action.READ, lambda wait_s: self._bucket.is_versioned(timeout_s=wait_s), self._deadline, accept=_is_hidden
-        )
-        if isinstance(versioned, Unknown):
-            severity = Severity.OK if _is_hidden(versioned) else Severity.WARNING
-            summary = f"Not checked: the bucket's versioning cannot be read ({versioned.detail})."
+        versioning = await self._configuration("versioning", "VersioningConfiguration")
+        if isinstance(versioning, Unknown):
+            severity = Severity.OK if versioning.status in _HIDDEN else Severity.WARNING
+            summary = f"Not checked: the bucket's versioning cannot be read ({versioning.detail})."
             return Diagnosis("versioning", severity, summary, f"If it is on: {advice}")
-        if not versioned:
+        if versioning.findtext("Status") != "Enabled":
             return Diagnosis("versioning", Severity.OK, "The bucket keeps no old versions.")
-        covered = await self._ask(
-            Action.READ,
-            lambda wait_s: self._bucket.version_expiry_prefixes(timeout_s=wait_s),
-            self._deadline,
-            accept=lambda failure: failure.code == "NoSuchLifecycleConfiguration" or _is_hidden(failure),
-        )
-        if isinstance(covered, Unknown) and covered.code != "NoSuchLifecycleConfiguration":
-            summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({covered.detail})."
-        elif not isinstance(covered, Unknown) and prefix.startswith(tuple(covered)):
+        rules = await self._configuration("lifecycle", "LifecycleConfiguration")
+        if isinstance(rules, Unknown) and rules.code != "NoSuchLifecycleConfiguration":
+            summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({rules.detail})."
+        elif not isinstance(rules, Unknown) and any(map(self._expires_old_versions, rules.findall("Rule"))):
             return Diagnosis("versioning", Severity.OK, "The bucket is versioned, and a rule expires old versions.")
         else:
             summary = (
@@ -187,6 +172,21 @@ class _Examination:
                 "`head` and nothing deleted is freed; millions of versions throttle a bucket."
             )
         return Diagnosis("versioning", Severity.WARNING, summary, advice)
+
+    def _expires_old_versions(self, rule: Element) -> bool:
+        return (
+            rule.findtext("Status") == "Enabled"
+            and rule.find("NoncurrentVersionExpiration") is not None
+            and self._bucket.location.prefix.startswith(rule.findtext(".//Prefix") or "")
+            and all(rule.find(f".//{tag}") is None for tag in ("Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"))
+        )
+
+    async def _configuration(self, name: str, tag: str) -> Element | Unknown:
+        return await self._ask(Action.READ, lambda s: self._bucket.configuration(name, tag, timeout_s=s), 404, *_HIDDEN)
+
+    async def _ask(self, action: Action, send: Callable[[float], Awaitable[T | Unknown]], *final: int) -> T | Unknown:
+        """S3's own refusal with one of the `final` statuses is not tried again."""
+        return await self._client.ask(action, send, self._deadline, lambda it: bool(it.code) and it.status in final)
 
 
 def _clock(ahead_s: float) -> Diagnosis:
@@ -201,17 +201,11 @@ def _is_forbidden(failure: Unknown) -> bool:
     return failure.code == "AccessDenied"
 
 
-def _is_hidden(failure: Unknown) -> bool:
-    """Read-only credentials are not meant to see the bucket's configuration, and some servers have none."""
-    return _is_forbidden(failure) or failure.status in (405, 501)
-
-
 def _missing_permission(check: str, action: str, failure: Unknown) -> Diagnosis:
     if _is_forbidden(failure):
         summary = f"The credentials may not {check}: {failure.detail}"
         return Diagnosis(check, Severity.ERROR, summary, f"Allow {action}. {_SEE_POLICIES}")
-    explained = _explain(failure)
-    return Diagnosis(check, Severity.ERROR, explained.summary, explained.advice)
+    return replace(_explain(failure), check=check)
 
 
 def _explain(failure: Unknown) -> Diagnosis:

@@ -4,7 +4,6 @@ import asyncio
 import io
 import socket
 import sys
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import cast
@@ -208,8 +207,7 @@ class Pool:
         self._dialer = dialer
         self._now = now
         self._scratch = memoryview(bytearray(_SCRATCH_BYTES))
-        self._idle: deque[Connection] = deque()  # oldest first
-        self._sweeper: asyncio.TimerHandle | None = None
+        self._idle: dict[Connection, asyncio.TimerHandle] = {}  # oldest first, each with the timer that closes it
         self._unclaimed_dials: set[asyncio.Task[Connection | Unknown]] = set()
         self._closed = False
 
@@ -226,12 +224,10 @@ class Pool:
     def close(self) -> None:
         """Requests under way finish, and then close their connections."""
         self._closed = True
-        if self._sweeper is not None:
-            self._sweeper.cancel()
         for dial in self._unclaimed_dials:
             dial.cancel()
-        while self._idle:
-            self._idle.pop().close()
+        for connection in list(self._idle):
+            self._drop(connection)
 
     async def _dial(self, timeout_s: float) -> Connection | Unknown:
         # A cancelled request leaves its handshake to finish for the next: uvloop logs an error if one is cut short.
@@ -253,26 +249,20 @@ class Pool:
             connection.close()
         else:
             connection.idle_since = self._now()
-            self._idle.append(connection)
-            self._schedule_sweep()
+            self._idle[connection] = asyncio.get_running_loop().call_later(MAX_IDLE_S, self._drop, connection)
 
     def _take_idle(self) -> Connection | None:
         while self._idle:
-            connection = self._idle.pop()
-            if connection.is_open and self._now() - connection.idle_since < MAX_IDLE_S:
+            connection, timer = self._idle.popitem()
+            timer.cancel()
+            if connection.is_open and self._now() - connection.idle_since < MAX_IDLE_S:  # timers miss a suspend
                 return connection
             connection.close()
         return None
 
-    def _schedule_sweep(self) -> None:
-        if self._idle and self._sweeper is None:
-            self._sweeper = asyncio.get_running_loop().call_later(MAX_IDLE_S, self._sweep)
-
-    def _sweep(self) -> None:
-        self._sweeper = None
-        while self._idle and self._now() - self._idle[0].idle_since >= MAX_IDLE_S:
-            self._idle.popleft().close()
-        self._schedule_sweep()
+    def _drop(self, connection: Connection) -> None:
+        self._idle.pop(connection).cancel()
+        connection.close()
 
 
 def _may_hang_up(status: int, sent_body: bytes) -> bool:

@@ -1,7 +1,6 @@
 """Judges S3's replies. Whatever falls short of evidence becomes `Unknown`."""
 
 import re
-from collections.abc import Mapping
 from typing import TYPE_CHECKING, Final
 from urllib.parse import unquote_plus
 
@@ -9,7 +8,6 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
-from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
     from xml.etree.ElementTree import Element
@@ -29,7 +27,6 @@ _HINT_BY_CODE = {"NoSuchKey": Hint.MISSING, "RequestTimeTooSkewed": Hint.FAILED}
 _HINT_BY_CODE |= dict.fromkeys(("NoSuchBucket", "InvalidBucketName", *BAD_KEY_CODES, *WRONG_REGION_CODES), Hint.DENIED)
 
 REPLICATED: Final = "Replicated"  # the code of a refusal
-_VARIABLE: Final = "BUCKETLOG_REPLICATION"
 _JUDGED_KEYS: Final = "head", "probe/"  # every commit needs the first; others keep their mark after replication ends
 
 
@@ -114,26 +111,9 @@ def read_batch_delete(reply: Reply) -> Deleted | Unknown:
     return Deleted()
 
 
-def read_versioning(reply: Reply) -> bool | Unknown:
-    configuration = _document(reply, "VersioningConfiguration")
-    if configuration is None:
-        return _not_s3(reply, "it is not a versioning configuration")
-    return configuration.findtext("Status") == "Enabled"
-
-
-def read_version_expiry(reply: Reply) -> list[str] | Unknown:
-    """The prefixes under which a lifecycle rule expires every old version."""
-    configuration = _document(reply, "LifecycleConfiguration")
-    if configuration is None:
-        return _not_s3(reply, "it is not a lifecycle configuration")
-    narrowing = (".//Tag", ".//ObjectSizeGreaterThan", ".//ObjectSizeLessThan")
-    return [
-        rule.findtext(".//Prefix") or ""
-        for rule in configuration.findall("Rule")
-        if rule.findtext("Status") == "Enabled"
-        and rule.find("NoncurrentVersionExpiration") is not None
-        and all(rule.find(path) is None for path in narrowing)
-    ]
+def read_configuration(reply: Reply, root_tag: str) -> "Element | Unknown":
+    configuration = _document(reply, root_tag)
+    return _not_s3(reply, f"it is not a {root_tag}") if configuration is None else configuration
 
 
 def read_refusal(reply: Reply, text: str) -> Unknown:
@@ -187,22 +167,15 @@ def _not_s3(reply: Reply, why: str) -> Unknown:
     return Unknown(Hint.FAILED, f"HTTP {reply.status} that does not look like S3's: {why}", reply.status)
 
 
-class ReplicationGuard:
-    """Refuses a bucket that has a twin: each site judges conditions by its own copy, so two writers could both win."""
-
-    def __init__(self, environ: Mapping[str, str]) -> None:
-        self._vouched = environ.get(_VARIABLE, "")
-        if self._vouched not in ("", "one-way", "ended"):
-            raise InvalidInput(f"{_VARIABLE} must be one-way or ended, not {self._vouched[:40]!r}.")
-
-    def refusal(self, key: str, reply: Reply) -> Unknown | None:
-        status = reply.headers.get(b"x-amz-replication-status")
-        if not status or not key.startswith(_JUDGED_KEYS) or self._vouched == "ended":
-            return None
-        if status == b"REPLICA":
-            finding = "the bucket is a replica of another site's, and may be behind it"
-        elif self._vouched or reply.headers.get(b"server") == b"AmazonS3":  # where one name is never two buckets
-            return None
-        else:
-            finding = "the bucket is replicated to another site, and writers at the two would overwrite one another"
-        return Unknown(Hint.DENIED, f"{finding}; see Replication in docs/storage.md", reply.status, REPLICATED)
+def refuse_replicated(key: str, reply: Reply, vouched: str) -> Unknown | None:
+    """Each site of a replicated bucket judges conditions by its own copy, so two writers could both win."""
+    status = reply.headers.get(b"x-amz-replication-status")
+    if not status or not key.startswith(_JUDGED_KEYS) or vouched == "ended":
+        return None
+    if status == b"REPLICA":
+        finding = "the bucket is a replica of another site's, and may be behind it"
+    elif vouched or reply.headers.get(b"server") == b"AmazonS3":  # where one name is never two buckets
+        return None
+    else:
+        finding = "the bucket is replicated to another site, and writers at the two would overwrite one another"
+    return Unknown(Hint.DENIED, f"{finding}; see Replication in docs/storage.md", reply.status, REPLICATED)

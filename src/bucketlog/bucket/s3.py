@@ -6,8 +6,8 @@ import hashlib
 import os
 import re
 from collections.abc import Callable, Mapping, Sequence
-from functools import cached_property
-from typing import TypeVar
+from functools import cached_property, partial
+from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -17,19 +17,14 @@ from bucketlog.bucket.credentials import Credentials, CredentialSource
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
-from bucketlog.bucket.replies import ReplicationGuard
-from bucketlog.bucket.settings import (
-    DEFAULT_REGION,
-    Settings,
-    endpoint_variable,
-    is_region,
-    load_settings,
-    parse_location,
-)
+from bucketlog.bucket.settings import Settings, endpoint_variable, is_region, load_settings, parse_location
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
+
+if TYPE_CHECKING:
+    from xml.etree.ElementTree import Element
 
 T = TypeVar("T")
 
@@ -52,7 +47,9 @@ class S3Bucket:
         self._env = env
         self._environ = dict(os.environ if environ is None else environ)
         endpoint_variable(self._environ)
-        self._replication = ReplicationGuard(self._environ)
+        self._replication = self._environ.get("BUCKETLOG_REPLICATION", "")
+        if self._replication not in ("", "one-way", "ended"):
+            raise InvalidInput(f"BUCKETLOG_REPLICATION must be one-way or ended, not {self._replication[:40]!r}.")
         self._clock = BucketClock()
         self._credentials = CredentialSource(self._environ, env, self._signing_time)
         self._pool: Pool | None = None
@@ -80,7 +77,7 @@ class S3Bucket:
             headers["range"] = f"bytes={start}-{'' if length is None else start + max(length, 1) - 1}"
 
         def read(reply: Reply) -> Fetched | NotModified | Unknown:
-            refusal = self._replication.refusal(key, reply)
+            refusal = replies.refuse_replicated(key, reply, self._replication)
             return replies.read_get(reply, unless_etag, start, length) if refusal is None else refusal
 
         return await self._request("GET", key, {}, headers, b"", timeout_s, read)
@@ -103,12 +100,10 @@ class S3Bucket:
         headers = {"content-md5": binascii.b2a_base64(digest, newline=False).decode()}
         return await self._request("POST", None, {"delete": ""}, headers, body, timeout_s, replies.read_batch_delete)
 
-    async def is_versioned(self, *, timeout_s: float) -> bool | Unknown:
-        return await self._request("GET", None, {"versioning": ""}, {}, b"", timeout_s, replies.read_versioning)
-
-    async def version_expiry_prefixes(self, *, timeout_s: float) -> Sequence[str] | Unknown:
-        """The prefixes, from the bucket's root, under which a lifecycle rule expires old versions."""
-        return await self._request("GET", None, {"lifecycle": ""}, {}, b"", timeout_s, replies.read_version_expiry)
+    async def configuration(self, name: str, root_tag: str, *, timeout_s: float) -> "Element | Unknown":
+        """One of the bucket's own settings, such as `versioning`."""
+        read = partial(replies.read_configuration, root_tag=root_tag)
+        return await self._request("GET", None, {name: ""}, {}, b"", timeout_s, read)
 
     async def list(self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None) -> Page | Unknown:
         root = self.location.prefix
@@ -117,9 +112,8 @@ class S3Bucket:
             query["continuation-token"] = token
         elif after:
             query["start-after"] = root + after
-        return await self._request(
-            "GET", None, query, {}, b"", timeout_s, lambda reply: replies.read_list(reply, root, prefix)
-        )
+        read = partial(replies.read_list, store_prefix=root, prefix=prefix)
+        return await self._request("GET", None, query, {}, b"", timeout_s, read)
 
     def time(self) -> float | None:
         return self._clock.read(self._env.now())
@@ -163,16 +157,8 @@ class S3Bucket:
             headers["host"] = pool.endpoint.authority
             path = pool.endpoint.path + ("" if key is None else "/" + quote(self.location.prefix + key))
             query_text = "&".join([f"{name}={quote(query[name], safe='')}" for name in sorted(query)])
-            region = self.settings.region or DEFAULT_REGION
-            head = signed_head(
-                method,
-                path or "/",
-                query_text,
-                headers,
-                credentials=credentials,
-                region=region,
-                unix_time=self._signing_time(),
-            )
+            region = self.settings.signing_region
+            head = signed_head(method, path or "/", query_text, headers, credentials, region, self._signing_time())
             reply = await pool.request(head, body, timeout_s)
         except InvalidInput as error:
             return Unknown(Hint.DENIED, str(error), code="BadSettings")

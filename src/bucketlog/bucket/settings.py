@@ -13,7 +13,7 @@ from bucketlog.errors import InvalidInput
 if TYPE_CHECKING:
     from configparser import RawConfigParser
 
-DEFAULT_REGION = "us-east-1"
+_DEFAULT_REGION = "us-east-1"
 MAX_PREFIX_BYTES = 512  # half of S3's limit on a key
 
 
@@ -49,10 +49,14 @@ class Settings(Struct, frozen=True):
     proxy_url: str
     no_proxy: str
 
+    @property
+    def signing_region(self) -> str:
+        return self.region or _DEFAULT_REGION
+
     def endpoint(self, bucket: str) -> Endpoint:
         if custom := self.custom_endpoint:
             return Endpoint(custom.tls, custom.host, custom.port, f"{custom.path}/{bucket}")
-        region = self.region or DEFAULT_REGION
+        region = self.signing_region
         host = f"s3.{region}.amazonaws.com{'.cn' if region.startswith('cn-') else ''}"
         if re.fullmatch(r"[a-z0-9-]+", bucket):
             return Endpoint(True, f"{bucket}.{host}", 443)

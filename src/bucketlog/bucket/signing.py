@@ -9,14 +9,7 @@ from bucketlog.bucket.credentials import Credentials
 
 
 def signed_head(
-    method: str,
-    path: str,
-    query: str,
-    headers: dict[str, str],
-    *,
-    credentials: Credentials,
-    region: str,
-    unix_time: float,
+    method: str, path: str, query: str, headers: dict[str, str], credentials: Credentials, region: str, unix_time: float
 ) -> bytes:
     """The request line and headers, all of them signed so that nothing on the way can drop a condition.
 

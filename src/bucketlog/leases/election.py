@@ -80,11 +80,9 @@ class SweeperElection:
         await client.until_answered(Action.WRITE, "write the watchers' seats", write)
 
     async def _read(self) -> tuple[list[_Seat], str] | Unknown:
-        reply = await self._checkout.bucket.get(WATCHERS, timeout_s=REQUEST_TIMEOUT_S)
+        reply = await self._checkout.client.get(WATCHERS)
         if isinstance(reply, Fetched):
             return self._decode(reply.body), reply.etag
-        if not isinstance(reply, Unknown):
-            return Unknown(Hint.FAILED, "a 304 that was not asked for")
         return ([], CREATE) if reply.hint in (Hint.MISSING, Hint.DENIED) else reply
 
     async def _write(self, seats: list[_Seat], etag: str) -> Stored | Unknown:

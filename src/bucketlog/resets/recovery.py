@@ -134,7 +134,7 @@ async def _examine(checkout: Checkout) -> _Found:
 
     async def attempt() -> _Found | Unknown:
         nonlocal misses
-        reply = await checkout.bucket.get(names.HEAD, timeout_s=REQUEST_TIMEOUT_S)
+        reply = await checkout.client.get(names.HEAD)
         if isinstance(reply, Fetched):
             try:
                 head = HeadBytes(reply.body).whole()
@@ -144,8 +144,6 @@ async def _examine(checkout: Checkout) -> _Found:
                 if damaged.count(reply) >= _READS_TO_BELIEVE and await _is_listed_as(checkout, reply):
                     return _Found(reply.etag, reply.body, None, intact_index(reply.body, checkout.store_id))
                 return Unknown(Hint.FAILED, f"head: {error}")
-        if not isinstance(reply, Unknown):
-            return Unknown(Hint.FAILED, "a 304 that was not asked for")
         misses += reply.hint in (Hint.MISSING, Hint.DENIED)  # under a narrow policy, S3 denies a missing key
         return _Found(CREATE) if misses >= _READS_TO_BELIEVE and await _is_listed_as(checkout, None) else reply
 
