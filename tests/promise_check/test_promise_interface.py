@@ -2,12 +2,13 @@
 
 import asyncio
 import json
+import os
 import signal
 import sys
 import threading
 
 import pytest
-from promise_check.world import COMMAND, IS_LARGE, send, until
+from promise_check.world import IS_LARGE, send, until
 
 import bucketlog
 from bucketlog import aio
@@ -199,23 +200,26 @@ def test_locks(any_world):
     world.run("a", "lock", "n", "--", "no-such-program", code=(1, 2, 127))
     world.run("a", "lock", "n", "-n", "--", "sh", "-c", "kill -9 $$", code=137)
     assert world.run("a", "lock", "n", "-n", "--", "cat", stdin="in").stdout == "in"
-    # This child leaves its process group, so only the fence can stop its write.
-    escaped = (
-        f'echo $BUCKETLOG_GENERATION; until [ -e {world.folder}/go ]; do sleep 0.1; done; "$0" -C "$1" put zombie 1;'
-        f"echo $? > {world.folder}/status"
-    )
-    child = ["setsid", "-fw", "timeout", 100, "sh", "-c", escaped, COMMAND, world.folder / "b"]
+    # This child leaves its process group, and hands its fence to a process that no holder can stop.
+    escaped = 'echo $BUCKETLOG_GENERATION; echo "$BUCKETLOG_FENCES"; echo $$; exec sleep 100'
+    child = ["setsid", "-fw", "timeout", 100, "sh", "-c", escaped]
     holder = world.start_command("a", "lock", "n", "--ttl", 3, "--", *child)
-    generation = int(holder.stdout.readline())
+    generation, fences, pid = (
+        int(holder.stdout.readline()),
+        holder.stdout.readline().strip(),
+        int(holder.stdout.readline()),
+    )
+    world.run("b", "put", "alive", 1, BUCKETLOG_FENCES=fences)
     assert [(lease["name"], lease["generation"]) for lease in world.lines("b", "leases")] == [("n", generation)]
     world.run("b", "lock", "n", "-n", "--", "true", code=5)
     world.run("b", "lock", "n", "-w", 4, "--", "true", code=5)
     send(holder, signal.SIGSTOP)
     assert int(world.run("b", "lock", "n", "--", "printenv", "BUCKETLOG_GENERATION").stdout) > generation
-    (world.folder / "go").touch()
+    world.run("b", "put", "zombie", 1, BUCKETLOG_FENCES=fences, code=6)
     send(holder, signal.SIGCONT)
     assert holder.wait(30) == 6
-    assert until(lambda: (world.folder / "status").exists() and (world.folder / "status").read_text()) == "6\n"
+    with pytest.raises(ProcessLookupError):
+        os.kill(pid, 0)
     world.run("b", "get", "zombie", code=3)
 
 
@@ -243,8 +247,8 @@ def test_job_states(any_world):
     send(runner, signal.SIGKILL)
     for name in list(commands)[1:]:
         world.run("a", "job", "submit", name, "--id", name)
-    world.run("a", "work", "--until-idle")
-    assert [state(name) for name in commands] == ["lost", "failed", "failed", "done", "failed"]
+    assert "no-such-program" in world.run("a", "work", "--until-idle", code=1).stdout
+    assert [state(name) for name in commands] == ["lost", "failed", "failed", "done", "pending"]
     world.run("a", "get", "k", code=3)
     world.run("a", "job", "retry", "hang")
     assert state("hang") == "pending"
