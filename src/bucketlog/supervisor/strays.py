@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from bucketlog.leases.notes import is_abandoned, marker_of, remove_note
-from bucketlog.supervisor.watchdog.family import Process, list_processes, read_about, read_process
+from bucketlog.supervisor.watchdog.family import Process, has_proc, read_about, read_process
 
 MARKS_VARIABLE = "BUCKETLOG_MARKS"
 
@@ -53,9 +53,9 @@ def kill_strays(deadline_file: Path) -> None:
 def _kill_marked(mark: bytes) -> None:
     """All are stopped first, so that none forks or leaves its parent while we look."""
     found: dict[int, Process] = {}
-    while True:
+    while has_proc():
         count = len(found)
-        for process in sorted(filter(None, (read_process(pid) for pid, _ in list_processes()))):
+        for process in sorted(filter(None, (read_process(int(pid)) for pid in os.listdir("/proc") if pid.isdigit()))):
             is_new = process.pid not in found and process.pid != os.getpid()
             if is_new and (process.parent in found or _has_mark(process.pid, mark)) and process.send(signal.SIGSTOP):
                 found[process.pid] = process

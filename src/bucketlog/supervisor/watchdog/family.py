@@ -47,12 +47,19 @@ class Process(NamedTuple):
         return True
 
 
-def list_processes() -> set[tuple[int, int]]:
-    """Each id with its inode, which differs when the id is used again."""
+def has_proc() -> bool:
+    """Whether /proc lists children, and by our ids: another namespace's would name the wrong processes."""
     with suppress(OSError):
-        if os.readlink("/proc/self") == str(os.getpid()):  # another namespace's ids would name the wrong processes
-            return {(int(entry.name), entry.inode()) for entry in os.scandir("/proc") if entry.name.isdigit()}
-    return set()
+        return os.readlink("/proc/self") == str(os.getpid()) and os.path.exists("/proc/thread-self/children")
+    return False
+
+
+def _children_of(pid: int) -> list[Process]:
+    """It can miss one while another is reaped, so whoever must reach them all looks until nothing changes."""
+    with suppress(OSError):
+        listed = b" ".join(read_about(pid, f"task/{thread}/children") for thread in os.listdir(f"/proc/{pid}/task"))
+        return [child for each in listed.split() if (child := read_process(int(each))) and child.parent == pid]
+    return []
 
 
 def read_process(pid: int) -> Process | None:
@@ -178,11 +185,9 @@ def _list() -> list[Process]:
 class Family:
     """The keeper's descendants, and the command's process group."""
 
-    def __init__(self, group: int, strangers: set[tuple[int, int]]) -> None:
-        """`strangers` were there before the command. Nobody joins a family later, so they are never read again."""
+    def __init__(self, group: int) -> None:
         self._group: int | None = group
-        self._strangers = strangers
-        self._listing = None if sys.platform == "linux" else Listing()
+        self._listing = None if has_proc() else Listing()
         self._tripwires = {group: Tripwire(group)}
         self._frozen: list[Process] = []
         self._is_still = False  # the last look found every process stopped
@@ -265,25 +270,13 @@ class Family:
         Without `with_nested`, what lies below a nested keeper is left to it, so that a thaw here cannot wake a command
         whose own lease has ended meanwhile. It knows the enclosing deadlines too.
         """
-        children = self._listing.children(self._group) if self._listing else self._read_children()
-        members = children.pop(os.getpid(), [])
+        listed = self._listing.children(self._group) if self._listing else None
+        children_of = _children_of if listed is None else lambda pid: listed.pop(pid, [])
+        members = children_of(os.getpid())
         for member in members:
             is_open = with_nested or member.name != WATCHDOG_NAME
-            members += [child for child in children.pop(member.pid, []) if is_open or child.name == WATCHDOG_NAME]
+            members += [child for child in children_of(member.pid) if is_open or child.name == WATCHDOG_NAME]
         return sorted(member for member in members if member.state != b"Z")
-
-    def _read_children(self) -> dict[int, list[Process]]:
-        keeper, present = os.getpid(), list_processes()
-        self._strangers &= present
-        stranger_ids = {0} | {pid for pid, _ in self._strangers} - {keeper}
-        children: dict[int, list[Process]] = {}
-        for entry in sorted(present - self._strangers):
-            if entry[0] != keeper and (process := read_process(entry[0])):
-                children.setdefault(process.parent, []).append(process)
-                if process.parent in stranger_ids:
-                    self._strangers.add(entry)
-                    stranger_ids.add(process.pid)
-        return children
 
     def _is_in_our_session(self, group: int, members: list[Process]) -> bool:
         """Whether the group lies in a session that the keeper or the command made, which nobody else can enter."""

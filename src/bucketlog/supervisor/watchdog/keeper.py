@@ -9,7 +9,7 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-from .family import FREEZE_SIGNAL, Family, adopt_orphans, list_processes, take_watchdog_name
+from .family import FREEZE_SIGNAL, Family, adopt_orphans, take_watchdog_name
 from .gate import Gate
 from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
 
@@ -70,6 +70,7 @@ def _keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
             with suppress(OSError):
                 os.unlink(note)
     holder.sendall(report)
+    holder.close()  # the holder need not wait while our memory is freed
 
 
 class _Keeper:
@@ -92,9 +93,8 @@ class _Keeper:
         signal.set_wakeup_fd(waking, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.signal(FREEZE_SIGNAL, self._freeze_until_told)
-        strangers = list_processes()
         self._gate = Gate(launch, descriptors)
-        self._family = Family(self._gate.pid, strangers)
+        self._family = Family(self._gate.pid)
         self._started_at = self._now()
         self._look_at = self._started_at + _FIRST_LOOK_S
 
