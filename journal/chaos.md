@@ -5,7 +5,7 @@ put the same checker and the same activities over real processes, sockets and si
 
 ## Bugs found
 
-Each is pinned on the virtual bucket in `tests/chaos/test_chaos_found_bugs.py`, and each test failed before its fix.
+Each is pinned on the virtual bucket in `tests/lab/chaos/test_chaos_found_bugs.py`, and each test failed before its fix.
 None lost a write or gave a wrong read.
 
 | Found by | Bug |

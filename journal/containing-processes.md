@@ -6,7 +6,7 @@ own entry. This is about how to hold on to every process of a job, without privi
 or dead.
 
 Figures are from one 32-core Linux virtual machine that was busy with other work, at load averages of 40 to 270. They
-come from throwaway scripts around `run_child` and the fixtures of `tests/leases/test_frozen_commands.py`.
+come from throwaway scripts around `run_child` and the fixtures of `tests/supervisor/test_frozen_commands.py`.
 
 ## What 0.1.0 did, and how it failed
 

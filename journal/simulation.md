@@ -69,7 +69,7 @@ Seeds 300000 to 400007 then all passed at 6ca8bf4.
 
 ## Bugs found
 
-Seeds are those of the day: what a seed does shifts with the code. `tests/simulation/test_found_bugs.py` pins the
+Seeds are those of the day: what a seed does shifts with the code. `tests/lab/simulation/test_found_bugs.py` pins the
 stories marked with a star.
 
 | Seed | Bug | Kind |

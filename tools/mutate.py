@@ -25,8 +25,8 @@ from coverage import CoverageData
 ROOT = Path(__file__).resolve().parent.parent
 
 # Seeds are left out on purpose: what one reaches shifts with the code, so it pins no guard.
-_QUICK_TESTS = "api compatibility jobs leases local log promises protocol upkeep"
-_QUICK_TESTS += " simulation/test_found_bugs.py simulation/test_guards.py"
+_GUARD_TESTS = """api checkout compatibility history jobs leases local maintenance promises protocol replica resets
+supervisor writer lab/simulation/test_found_bugs.py lab/simulation/test_guards.py"""
 _CHECK_CALL = re.compile(r"_?(require|check|verify)")
 _PASSED = re.compile(r"^PASSED (.+)$", re.MULTILINE)
 _DURATION = re.compile(r"^([0-9.]+)s call +(.+)$", re.MULTILINE)
@@ -187,7 +187,7 @@ def _rewrite(file: Path, source: bytes) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("paths", nargs="+", type=Path, help="source files or packages")
-    parser.add_argument("--tests", nargs="+", default=[f"tests/{name}" for name in _QUICK_TESTS.split()])
+    parser.add_argument("--tests", nargs="+", default=[f"tests/{name}" for name in _GUARD_TESTS.split()])
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="default: one a core")
     parser.add_argument("--budget", type=float, default=20.0, help="seconds of tests for each mutant (20)")
     parser.add_argument("--again", type=Path, metavar="REPORT", help="try only those that an earlier output lists")

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from job_world import outcomes, start_runner, until
-from upkeep.upkeep_helpers import recover
+from upkeep_helpers import recover
 
 from bucketlog import JobDefinition, LeaseLost
 from bucketlog.tuning import Tuning

@@ -1,6 +1,6 @@
 """What a bucket does, shown by unmodified boto3 against both the test store and MinIO.
 
-Where MinIO is known to differ from S3, the case is in tests/store/test_store_protocol.py.
+Where MinIO is known to differ from S3, the case is in tests/lab/store/test_store_protocol.py.
 """
 
 import base64

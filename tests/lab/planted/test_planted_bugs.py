@@ -1,7 +1,7 @@
 """The simulation must catch each planted bug, by a search of seeds, and must pass that seed without the bug."""
 
 import pytest
-from planted.plants import PLANTS
+from lab.planted.plants import PLANTS
 
 from bucketlog_lab.simulation.scenario import simulate
 
