@@ -2,8 +2,8 @@
 
 from bucketlog_lab.simulation.bucket import BucketClient, VirtualBucket
 from bucketlog_lab.simulation.environment import Clock, VirtualEnvironment
-from bucketlog_lab.simulation.faults import Fault
 from bucketlog_lab.simulation.loop import Process, Stuck, run, true_time, virtual
+from bucketlog_lab.simulation.request_faults import Fault
 
 __all__ = [
     "BucketClient",

@@ -11,8 +11,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
 from bucketlog_lab.simulation.environment import EPOCH_S
-from bucketlog_lab.simulation.faults import FALSE_REPORTS, REFUSALS, Fault
 from bucketlog_lab.simulation.loop import running_loop, true_time
+from bucketlog_lab.simulation.request_faults import FALSE_REPORTS, REFUSALS, Fault
 
 T = TypeVar("T")
 

@@ -17,9 +17,9 @@ from bucketlog_lab.simulation.world import Node
 
 async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     rng, bucket = Random(f"disaster {stage.world.seed}"), stage.world.bucket
-    await asyncio.sleep(rng.uniform(0, plan.storm_s / 3))
+    await asyncio.sleep(rng.uniform(0, plan.fault_phase_s / 3))
     backup = dict(bucket.objects)
-    await asyncio.sleep(rng.uniform(0, plan.storm_s / 3))
+    await asyncio.sleep(rng.uniform(0, plan.fault_phase_s / 3))
     sound = [each for each in fleet.members if not each.must_join and each.machine.name not in stage.damaged]
     if not sound:
         return

@@ -1,4 +1,4 @@
-"""Keeps each member's processes running through the storm, as its operator would."""
+"""Keeps each member's processes running through the fault phase, as its operator would."""
 
 import asyncio
 import traceback
@@ -42,10 +42,10 @@ class Fleet:
             Member(name, stage.world.machine(name, self._rng.choice(_CLOCK_RATES)))
             for name in "abcdefgh"[: len(plan.processes)]
         ]
-        self._gap_s = plan.storm_s * sum(plan.processes) * 1.5 / plan.operations
+        self._gap_s = plan.fault_phase_s * sum(plan.processes) * 1.5 / plan.operations
 
     async def run(self) -> None:
-        """Returns once the storm is over and every operation has ended, with the databases still open."""
+        """Returns once the fault phase is over and every operation has ended, with the databases still open."""
         slots = zip(self.members, self._plan.processes, strict=True)
         await asyncio.gather(*(self._supervise(member) for member, count in slots for _ in range(count)))
 
@@ -67,7 +67,7 @@ class Fleet:
 
     @contextmanager
     def tolerating_errors(self, member: Member, node: Node) -> Iterator[None]:
-        """Any of the store's errors may come in a storm, but one that blames the files needs grounds."""
+        """Any of the store's errors may come in the fault phase, but one that blames the files needs grounds."""
         stage = self._stage
         try:
             yield
@@ -102,14 +102,14 @@ class Fleet:
             self._stage.reached["set aside"] += 1
 
     async def _supervise(self, member: Member) -> None:
-        while self._stage.is_stormy:
+        while self._stage.is_fault_phase:
             if member.machine.is_frozen:
                 await asyncio.sleep(1)
                 continue
             self.set_aside_if_refused(member)
             node = member.machine.new_node()
             node.on_crash.append(partial(self._stage.note_trouble, node.name))
-            if await ends(node, node.spawn(self._live(member, node))) and self._stage.is_stormy:
+            if await ends(node, node.spawn(self._live(member, node))) and self._stage.is_fault_phase:
                 node.crash()  # it has exited
             await asyncio.sleep(self._rng.expovariate(1 / self._gap_s))
 
@@ -117,8 +117,8 @@ class Fleet:
         self, member: Member, node: Node, timeout_s: float, max_staleness: float | None, *, follow: bool
     ) -> Client | None:
         with self.tolerating_errors(member, node):
-            # In a storm, some do not wait for a join that has failed or is still under way.
-            if member.must_join and not (self._stage.is_stormy and self._rng.random() < 0.25):
+            # In the fault phase, some do not wait for a join that has failed or is still under way.
+            if member.must_join and not (self._stage.is_fault_phase and self._rng.random() < 0.25):
                 await node.join(timeout=timeout_s, set_aside=node.machine.sets_aside)
                 member.must_join &= member.machine is not node.machine
             await node.open(timeout=timeout_s, max_staleness=max_staleness, follow=follow)
@@ -138,14 +138,14 @@ class Fleet:
             await self.attempt(member, client, self._next_activity(client))
         else:
             await asyncio.gather(*(self._work(member, client) for _ in range(rng.randint(1, 2))))
-        if self._stage.is_stormy or is_one_shot:
+        if self._stage.is_fault_phase or is_one_shot:
             with self.tolerating_errors(member, node):
                 await client.db.close()
         else:
             member.clients.append(client)
 
     async def _work(self, member: Member, client: Client) -> None:
-        while self._stage.is_stormy:
+        while self._stage.is_fault_phase:
             await self.attempt(member, client, self._next_activity(client))
             if member.must_join or member.must_set_aside:
                 return

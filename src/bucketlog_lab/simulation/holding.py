@@ -1,4 +1,4 @@
-"""Activities under leases: locks and jobs, with TTLs short enough to expire in a storm."""
+"""Activities under leases: locks and jobs, with TTLs short enough to expire in the fault phase."""
 
 import asyncio
 from contextlib import suppress
@@ -99,7 +99,7 @@ async def _do_job(client: Client) -> None:
     try:
         await asyncio.sleep(seconds / (writes + 1))
     except asyncio.CancelledError:
-        if client.stage.is_stormy and rng.random() < 0.5:  # like a thread, it cannot be stopped
+        if client.stage.is_fault_phase and rng.random() < 0.5:  # like a thread, it cannot be stopped
             await asyncio.sleep(rng.choice((1, 15, 15)))
             await _write(client)
         raise

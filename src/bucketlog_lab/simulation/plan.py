@@ -75,19 +75,19 @@ class Plan:
     theme: str | None
     tuning: Tuning
     processes: list[int]  # on each machine
-    storm_s: float
-    operations: int  # in the storm, roughly
+    fault_phase_s: float
+    operations: int  # in the fault phase, roughly
     latency_s: float | None  # None for the `s3` profile
     activities: dict[str, float]  # weights
-    mischief: dict[str, float]
-    mischief_gap_s: float
+    faults: dict[str, float]
+    fault_gap_s: float
     loses_bucket: bool
     page_keys: int
     denies_missing: bool
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
 
     @classmethod
-    def of(cls, seed: int, activities: Iterable[str], mischief: Iterable[str], only: Collection[str] = ()) -> "Plan":
+    def of(cls, seed: int, activities: Iterable[str], faults: Iterable[str], only: Collection[str] = ()) -> "Plan":
         """`only` names the activities and faults to use, in place of those that the seed would draw."""
         rng = Random(f"plan {seed}")
         theme = rng.choice([*THEMES, *STRICT_THEMES, *[None] * len(THEMES)])
@@ -101,7 +101,7 @@ class Plan:
             rng.choice((60, 100, 160)),
             rng.choice((0.004, 0.05, 0.2, None)),
             _some(everyday, seed, 0.25 if theme else 0.5) | dict.fromkeys(leaning or ["put"], 8 if theme else 3),
-            _some(mischief, seed, rng.choice((0.1, 0.3, 0.6))) | dict.fromkeys(fearing, 5),
+            _some(faults, seed, rng.choice((0.1, 0.3, 0.6))) | dict.fromkeys(fearing, 5),
             rng.choice((1.0, 2.0, 5.0)),
             rng.random() < 0.12,
             rng.choice((5, 1000, 1000)),
@@ -109,11 +109,11 @@ class Plan:
             rng.choice((2, 100)),
         )
         if only := only or STRICT_THEMES.get(theme or "", ()):
-            doing, fearing_only = ({name: 1.0 for name in table if name in only} for table in (activities, mischief))
-            plan = replace(plan, activities=doing, mischief=fearing_only, loses_bucket=False)
+            doing, fearing_only = ({name: 1.0 for name in table if name in only} for table in (activities, faults))
+            plan = replace(plan, activities=doing, faults=fearing_only, loses_bucket=False)
         if KEEP_SCHEDULE in only:
-            storm_s, gap_s = plan.storm_s * _SCHEDULE_STRETCH, plan.mischief_gap_s * _SCHEDULE_STRETCH
-            plan = replace(plan, storm_s=storm_s, mischief_gap_s=gap_s, processes=[1, 1])
+            fault_phase_s, gap_s = plan.fault_phase_s * _SCHEDULE_STRETCH, plan.fault_gap_s * _SCHEDULE_STRETCH
+            plan = replace(plan, fault_phase_s=fault_phase_s, fault_gap_s=gap_s, processes=[1, 1])
         return plan
 
 

@@ -1,4 +1,4 @@
-"""One seed: a storm of work and faults, then a calm in which everything must finish, then the checks."""
+"""One seed: a phase of work and faults, then a calm in which everything must finish, then the checks."""
 
 import asyncio
 import gc
@@ -21,9 +21,9 @@ from bucketlog_lab.simulation import holding, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
+from bucketlog_lab.simulation.faults import FAULTS, FaultPhase
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member
 from bucketlog_lab.simulation.loop import Stuck, run, running_loop, true_time
-from bucketlog_lab.simulation.mischief import MISCHIEF, Storm
 from bucketlog_lab.simulation.plan import Plan
 from bucketlog_lab.simulation.probes import counting
 from bucketlog_lab.simulation.witness import Witness
@@ -47,7 +47,7 @@ class Result:
 
 def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) -> Result:
     """`only` names the activities and faults to use, in place of those that the seed would draw."""
-    plan = Plan.of(seed, ACTIVITIES, MISCHIEF, only)
+    plan = Plan.of(seed, ACTIVITIES, FAULTS, only)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
     with (
@@ -58,7 +58,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) ->
         sharding = mock.patch.object(pacing, "_SHARDED_CROWD", plan.sharded_crowd)
         with _logging_to(stage), counting(stage.reached), sharding:
             try:
-                run(_storm_then_calm(stage, plan), limit_s=_TIME_LIMIT_S)
+                run(_faults_then_calm(stage, plan), limit_s=_TIME_LIMIT_S)
             except Stuck as error:
                 stage.violations = stage.violations or [Violation("did not finish", str(error))]
             except Exception as error:
@@ -75,7 +75,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) ->
     )
 
 
-async def _storm_then_calm(stage: Stage, plan: Plan) -> None:
+async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     running_loop().before_close.append(stage.end)
     Witness(stage)
     fleet = Fleet(stage, plan, ACTIVITIES)
@@ -86,9 +86,9 @@ async def _storm_then_calm(stage: Stage, plan: Plan) -> None:
     working = [asyncio.create_task(fleet.run())]
     if plan.loses_bucket:
         working.append(asyncio.create_task(lose_and_recover(stage, plan, fleet)))
-    await Storm(stage, plan, fleet).run(MISCHIEF)
-    stage.is_stormy = False
-    stage.note("the storm is over")
+    await FaultPhase(stage, plan, fleet).run(FAULTS)
+    stage.is_fault_phase = False
+    stage.note("the fault phase is over")
     await asyncio.gather(*working)
     await asyncio.sleep(_BACKOFFS_END_S)
     clients = [(member, await _working_client(stage, fleet, member)) for member in fleet.members]
@@ -112,13 +112,13 @@ async def _verify(node: Node) -> None:
 
 
 async def _working_client(stage: Stage, fleet: Fleet, member: Member) -> Client:
-    """A process that came through the storm, if there is one: none may need a restart, unless it has been refused."""
+    """A process that came through the fault phase, if any did: none may need a restart unless it was refused."""
     for _ in range(4):
         fleet.set_aside_if_refused(member)
         survivors = [client for client in member.clients if not client.node.crashed and not member.must_join]
         client = survivors[0] if survivors else await fleet.in_new_process(member, CALM_TIMEOUT_S, 0)
         if client:
-            checkout_of(client.db).timeout_s = CALM_TIMEOUT_S  # a repair can outlast the storm's short timeouts
+            checkout_of(client.db).timeout_s = CALM_TIMEOUT_S  # a repair can outlast the fault phase's short timeouts
         is_suspect = member.machine.name in stage.damaged or stage.was_bucket_lost or not survivors
         if client and (is_suspect or checkout_of(client.db).status() is None):
             await client.node.run(fleet.attempt(member, client, _read_everything(client)))  # it may be refused

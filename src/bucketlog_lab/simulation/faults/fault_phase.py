@@ -7,26 +7,26 @@ from random import Random
 
 from bucketlog_lab.checker.events import Frozen
 from bucketlog_lab.simulation.client import Stage
-from bucketlog_lab.simulation.faults import Fault
 from bucketlog_lab.simulation.fleet import Fleet, Member
 from bucketlog_lab.simulation.loop import Process, running_loop, true_time
 from bucketlog_lab.simulation.plan import Plan, pick
+from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import Machine, Node
 
-Mischief = Callable[["Storm"], None]
+Strike = Callable[["FaultPhase"], None]
 
 PREFIXES = ("", "", "", "head", "head", "lineages/", "leases/", "inbox/")
 _LONGEST_HOLD_S = 18.0
 _NO_FILE_LIMIT = resource.getrlimit(resource.RLIMIT_FSIZE)
 
 
-class Storm:
+class FaultPhase:
     def __init__(self, stage: Stage, plan: Plan, fleet: Fleet) -> None:
         self.stage = stage
         self.plan = plan
         self.fleet = fleet
         self.bucket = stage.world.bucket
-        self.rng = Random(f"mischief {stage.world.seed}")
+        self.rng = Random(f"mischief {stage.world.seed}")  # another word would give each seed other faults
         self._undoings: dict[Callable[[], object], None] = {}
         self.backups: list[Machine] = []
         self._at_step: list[tuple[int, Callable[[Node], None]]] = []
@@ -36,19 +36,19 @@ class Storm:
         self._file_limit: int | None = None
         self.harmless: list[Fault] = []  # these may cost no job an attempt
 
-    async def run(self, mischief: Mapping[str, Mischief]) -> None:
-        """Returns when the storm is over, with everything healed."""
+    async def run(self, faults: Mapping[str, Strike]) -> None:
+        """Returns when the fault phase is over, with everything healed."""
         loop, plan = running_loop(), self.plan
         loop.before_step, self.bucket.on_request = self._before_step, self._on_request
         self.stage.world.on_disk_write, self.bucket.on_fault = self._on_disk_write, self._on_fault
-        ends_at = true_time() + plan.storm_s
+        ends_at = true_time() + plan.fault_phase_s
         try:
             while (left_s := ends_at - true_time()) > 0:
-                await asyncio.sleep(min(left_s, self.rng.expovariate(1 / plan.mischief_gap_s)))
-                if plan.mischief:
-                    name = pick(self.rng, plan.mischief)
+                await asyncio.sleep(min(left_s, self.rng.expovariate(1 / plan.fault_gap_s)))
+                if plan.faults:
+                    name = pick(self.rng, plan.faults)
                     self.stage.reached[f"fault: {name}"] += 1
-                    mischief[name](self)
+                    faults[name](self)
         finally:
             loop.before_step = self.bucket.on_request = self.stage.world.on_disk_write = None
             self._limit_files(None)
@@ -136,7 +136,7 @@ class Storm:
     def freeze(self, machine: Machine, seconds: float) -> None:
         """If its date runs on, as on a laptop that sleeps, it has the means to notice, and so no excuse."""
         began = true_time()
-        date_runs = not self.plan.mischief.keys() & {"clock jump", "wrong machine date"} and self.rng.random() < 0.5
+        date_runs = not self.plan.faults.keys() & {"clock jump", "wrong machine date"} and self.rng.random() < 0.5
 
         def thaw() -> None:
             machine.thaw()

@@ -1,0 +1,141 @@
+"""What goes wrong with the bucket, and with writers just as they use it."""
+
+from bucketlog.protocol import names
+from bucketlog_lab.simulation.faults.fault_phase import PREFIXES, FaultPhase
+from bucketlog_lab.simulation.request_faults import KINDS, Fault
+from bucketlog_lab.simulation.world import Node
+
+# A bucket that ignores conditions breaks what every promise assumes: `init` and `join` refuse it.
+_STORE_FAULTS = [kind for kind in KINDS if not kind.startswith("ignore_") and kind != "wrong_date"]
+_DOUBTFUL_WRITES = ("lost_reply", "applied_500", "resent", "hang_reply", "late_write", "hold", "hold_reply", "latency")
+_CUT_OFF = ("outage", "hang", "slow_down", "missing", "denied")
+
+
+def store_fault(phase: FaultPhase) -> None:
+    rng = phase.rng
+    kind, method = rng.choice(_STORE_FAULTS), rng.choice((None, None, "GET", "PUT"))
+    if kind.endswith("_page"):
+        phase.inject(kind, "LIST", "", None, 0.7)
+    else:
+        phase.inject(kind, method, rng.choice(PREFIXES), phase.some_client(), rng.choice((0.2, 0.6, 1)))
+
+
+def doubtful_writes(phase: FaultPhase) -> None:
+    kind, prefix = phase.rng.choice(_DOUBTFUL_WRITES), phase.rng.choice(("", "head", "leases/", "inbox/"))
+    phase.inject(kind, "PUT", prefix, phase.some_client(), phase.rng.choice((0.3, 1)))
+
+
+def cut_off(phase: FaultPhase) -> None:
+    phase.inject(phase.rng.choice(_CUT_OFF), None, "", phase.some_client(), 1)
+
+
+def whole_outage(phase: FaultPhase) -> None:
+    """Nobody can reach the bucket, or nobody can write to it, for longer than a lease lasts. It may cost no job.
+
+    Silence is a hold. A request that hangs outlasts the outage by more than these short TTLs, and so is one sender's.
+    """
+    kind, method = phase.rng.choice(("outage", "hold", "slow_down")), phase.rng.choice((None, None, "PUT,DELETE"))
+    phase.inject_harmless(Fault(kind, method), phase.rng.uniform(3, 12))
+
+
+def slow_downloads(phase: FaultPhase) -> None:
+    """A runner's restore takes longer than a lease lasts, while its small requests go through. It may cost no job."""
+    client, seconds = phase.some_client(), phase.rng.uniform(3, 8)
+    fault = Fault("drip_body", "GET", "lineages/", client, seconds=seconds, when=lambda key: "/parts/" in key)
+    phase.inject_harmless(fault, phase.rng.uniform(3, 12))
+
+
+def doubtful_write_then_cut_off(phase: FaultPhase) -> None:
+    def strike(node: Node) -> None:
+        kind, seconds = phase.rng.choice(_DOUBTFUL_WRITES), phase.some_seconds()
+        fault = phase.bucket.inject(kind, "PUT", client=node.name, count=1, seconds=seconds)
+        phase.for_a_while(repr(fault), lambda: phase.bucket.heal(fault), seconds)
+        phase.inject(phase.rng.choice(_CUT_OFF), None, "", node.name, 1)
+
+    phase.at_request.append(("PUT", phase.rng.choice(("head", "head", "inbox/")), strike))
+
+
+def slow_heartbeat_then_cut_off(phase: FaultPhase) -> None:
+    def strike(node: Node) -> None:
+        seconds = phase.rng.uniform(0.5, 2)
+        fault = phase.bucket.inject("slow_reply", "PUT", "leases/", client=node.name, count=1, seconds=seconds)
+        phase.for_a_while(repr(fault), lambda: phase.bucket.heal(fault), seconds)
+        outage = phase.bucket.inject("outage", None, "leases/", client=node.name)
+        phase.for_a_while(repr(outage), lambda: phase.bucket.heal(outage), phase.rng.uniform(2, 8))
+
+    phase.at_request.append(("PUT", "leases/", strike))
+
+
+def unreadable_heartbeats(phase: FaultPhase) -> None:
+    phase.inject(phase.rng.choice((*_CUT_OFF, "html_200", "short_body")), "GET,LIST", "leases/", None, 0.7)
+
+
+def stall_a_holder(phase: FaultPhase) -> None:
+    """For longer than its TTL, just as it sends a write: the write or the whole process, with its clock or not."""
+
+    def strike(node: Node) -> None:
+        if not phase.stage.grants_held[node.name]:
+            phase.at_request.append(aim)
+            return
+        seconds, how = phase.rng.uniform(4, 10), phase.rng.choice(("write", "process", "machine"))
+        hold = phase.bucket.inject("hold", "PUT", client=node.name, count=1)
+        phase.for_a_while(f"{node.name}'s write waits", lambda: phase.bucket.heal(hold), seconds)
+        if how == "machine":
+            phase.freeze(node.machine, seconds)
+        elif how == "process":
+            phase.pause(node, seconds)
+
+    phase.at_request.append(aim := ("PUT", phase.rng.choice(("head", "inbox/", "")), strike))
+
+
+def echoed_posts(phase: FaultPhase) -> None:
+    """Old proposals, whole or damaged, turn up again where a combiner will find them."""
+
+    def strike(node: Node) -> None:
+        posts = phase.bucket.keys(names.INBOX)
+        for key in phase.rng.sample(posts, min(6, len(posts))):
+            body = phase.bucket.objects[key].body
+            echo = names.new_post(phase.stage.round, phase.rng.randbytes(16), 1, phase.rng)
+            phase.bucket.write(echo, body[:-1] if phase.rng.random() < 0.1 else body)
+
+    phase.at_request.append(("LIST", names.INBOX, strike))
+
+
+def stall_the_combiner(phase: FaultPhase) -> None:
+    """Another takes over, and for a while there are two."""
+
+    def strike(node: Node) -> None:
+        seconds, how = phase.rng.uniform(0.5, 4), phase.rng.choice(("pause", "slow", "deaf", "crash"))
+        if how == "pause":
+            phase.hold_request(node, seconds)
+            phase.pause(node, seconds)
+        elif how == "crash":
+            phase.stage.note(f"{node.name} crashes")
+            node.crash()
+        else:
+            kind, method = ("latency", "PUT") if how == "slow" else ("hang", "LIST")
+            phase.inject(kind, method, "", node.name, 1)
+
+    phase.at_request.append(("GET", names.INBOX, strike))
+
+
+def bucket_clock_jump(phase: FaultPhase) -> None:
+    phase.bucket.clock_error_s += phase.rng.choice((-60, -5, 5, 60, 3600))
+    phase.stage.note(f"the bucket's clock is out by {phase.bucket.clock_error_s} s")
+
+
+def wrong_date(phase: FaultPhase) -> None:
+    """In one reply, or in all of them for some seconds."""
+    error_s, count = phase.rng.choice((30, 30, -30)) * 86400, phase.rng.choice((1, None))
+    phase.inject_harmless(Fault("wrong_date", seconds=error_s, count=count), phase.rng.uniform(2, 15))
+
+
+def noise(phase: FaultPhase) -> None:
+    for kind in phase.rng.sample(_STORE_FAULTS, 6):
+        phase.inject(kind, None, "", None, 0.05)
+
+
+def stalled_writes(phase: FaultPhase) -> None:
+    """Reads go on, so writers give up and ask for their outcome before the first of the writes lands."""
+    hold = phase.bucket.inject("hold", "PUT", names.HEAD)
+    phase.for_a_while(repr(hold), lambda: phase.bucket.heal(hold), phase.rng.uniform(3, 8))
