@@ -136,7 +136,7 @@ class BucketClient:
         self.failures += 1
         self.denials += failure.hint is Hint.DENIED
         self.last_failure = failure
-        logger.debug("could not %s: %s", what, failure.detail)
+        logger.debug("could not %s: %s", what, failure.detail, extra={"failure": failure})
 
     @property
     def was_denied(self) -> bool:

@@ -1,21 +1,21 @@
-"""Gathers what `top` shows."""
+"""Gathers what `top` shows, and the counts of leases and jobs that the metrics share with it."""
 
 import logging
 import math
-from collections import deque
+from collections import Counter, deque
 
 from msgspec import Struct
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import LeaseInfo, Status
 from bucketlog.checkout import LocalView
-from bucketlog.cli import gauges
 from bucketlog.errors import Error
 from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.manage import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
-from bucketlog.protocol.records import show_key
+from bucketlog.leases.grants import open_grants
+from bucketlog.protocol.records import prefix_end, show_key
 
 _KEPT = 100  # commits, jobs and errors
 _RATE_WINDOW_S = 10.0
@@ -66,7 +66,7 @@ class Activity(logging.Handler):
     async def picture(self) -> Picture:
         client = self._checkout.client
         failures, status = client.failures, await self._db.status()
-        open_leases = await self._checkout.read(gauges.open_leases, None)
+        open_leases = await self._checkout.read(count_leases, None)
         if status.problem:
             self._note(status.problem, client.time())
         else:
@@ -116,7 +116,7 @@ class Activity(logging.Handler):
     def _read_jobs(self, view: LocalView) -> tuple[dict[str, int], list[Job]]:
         now = self._checkout.client.time()
         jobs = [entry.show(now) for id in self._job_ids if (entry := ledger.load(view, id))]
-        return gauges.unfinished_jobs(view), jobs
+        return count_unfinished_jobs(view), jobs
 
     async def _read_failures(self, commit: int) -> list[Job]:
         """In a busy store, the newest commits soon show nothing of a job that failed."""
@@ -144,3 +144,16 @@ class Activity(logging.Handler):
         while len(samples) > 2 and now - samples[0][0] > _RATE_WINDOW_S:
             samples.popleft()
         return (commit - samples[0][1]) / (now - samples[0][0]) if len(samples) > 1 else None
+
+
+def count_leases(view: LocalView) -> dict[str, int]:
+    kinds = Counter(grant.name.partition("/")[0] for grant in open_grants(view))
+    return {kind: kinds[kind] for kind in ("lock", "job", "upkeep")}
+
+
+def count_unfinished_jobs(view: LocalView) -> dict[str, int]:
+    return {"pending": _count(view, keys.WAITING), "running": _count(view, keys.GRANTS)}
+
+
+def _count(view: LocalView, prefix: bytes) -> int:
+    return sum(len(batch[0]) for batch in view.batches(prefix, prefix_end(prefix)))

@@ -6,22 +6,20 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Awaitable, Callable
 from typing import Any
 
 from bucketlog.checkout import naming_writes, write_ids
+from bucketlog.cli.options import Run
 from bucketlog.cli.session import Session
 
 _THREADS_WAIT_S = 1.0
 _NUDGE_S = 0.05
 _SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 
-Handler = Callable[[Session], Awaitable[int | None]]
 
-
-def run_until_interrupted(handler: Handler, session: Session) -> int:
+def run_until_interrupted(handler: Run, session: Session) -> int:
     try:
-        return asyncio.run(_Run(session).main(handler))
+        return asyncio.run(_Interruptible(session).main(handler))
     finally:  # Python would put the default back as it exits, and a late signal would belie the result
         for number in _SIGNALS:
             signal.signal(number, signal.SIG_IGN)
@@ -34,12 +32,12 @@ def _exit_soon(code: int) -> None:
     last_resort.start()
 
 
-class _Run:
+class _Interruptible:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._signal: int | None = None
 
-    async def main(self, handler: Handler) -> int:
+    async def main(self, handler: Run) -> int:
         self._loop, self._task = asyncio.get_running_loop(), asyncio.current_task()
         self._listen()
         try:

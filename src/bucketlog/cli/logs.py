@@ -107,13 +107,12 @@ class _Delays(logging.Handler):
         self._has_told = False
 
     def emit(self, record: logging.LogRecord) -> None:
-        message = record.getMessage()
-        if self._has_told or record.levelno > logging.DEBUG or not message.startswith("could not"):
+        if self._has_told or not hasattr(record, "failure"):
             return
         self._failed_at.append(record.created)
         if len(self._failed_at) == _FAILURES_WORTH_TELLING and record.created - self._failed_at[0] < _CLOSE_TOGETHER_S:
             self._has_told = True
-            self._console.note(f"Still trying (Ctrl-C stops): {text.safe(message)}")
+            self._console.note(f"Still trying (Ctrl-C stops): {text.safe(record.getMessage())}")
 
 
 def _word(value: object) -> str:

@@ -8,7 +8,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from bucketlog.checkout import Checkout
-from bucketlog.cli import gauges, logs
+from bucketlog.cli import logs
+from bucketlog.cli.activity import count_leases, count_unfinished_jobs
 from bucketlog.errors import Error, InvalidInput
 
 
@@ -63,9 +64,9 @@ class _Checkout(Collector):
         yield _gauge("last_change_timestamp_seconds", "When the log last changed.", position.time)
         yield _gauge("disk_bytes", "The size of the local copy.", checkout.disk_bytes())
         leases = GaugeMetricFamily("bucketlog_leases", "Open leases in the store.", labels=["kind"])
-        yield _labelled(leases, gauges.open_leases(view))
+        yield _labelled(leases, count_leases(view))
         jobs = GaugeMetricFamily("bucketlog_jobs", "Unfinished jobs in the store.", labels=["state"])
-        yield _labelled(jobs, gauges.unfinished_jobs(view))
+        yield _labelled(jobs, count_unfinished_jobs(view))
 
 
 def _gauge(name: str, help: str, value: float) -> Metric:

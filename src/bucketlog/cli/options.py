@@ -1,8 +1,13 @@
-"""The words in which `grammar` describes commands, and the kinds of value that options take."""
+"""How a handler declares its options, the kinds of value they take, and the options that commands share."""
 
 import math
 from argparse import ArgumentTypeError
-from typing import Any
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple
+
+from bucketlog.cli.session import Session
+
+Run = Callable[[Session], Awaitable[int | None]]  # it may return an exit code
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _BYTES = {"k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
@@ -20,16 +25,22 @@ class Option:
         self.settings = settings  # for argparse
 
 
-class Command:
-    def __init__(self, name: str, handler: str, help: str, *options: Option, example: str = "") -> None:
-        self.name = name
-        self.handler = handler  # "module.function" under `commands`, imported only when it runs
-        self.help = help
-        self.options = options
-        self.example = example
+class Handler(NamedTuple):
+    """A command's function and what it takes. Parsing, help and completion are all made from this."""
+
+    run: Run
+    options: tuple[Option, ...]
+    example: str = ""
+    runs_child: bool = False  # the words after `--` are a command to run
+    is_service: bool = False  # it logs events until it is stopped
 
 
-def count(text: str) -> int:
+def takes(*options: Option, **traits: Any) -> Callable[[Run], Handler]:
+    """Makes a function a `Handler`, whose other fields `traits` may set."""
+    return lambda run: Handler(run, options, **traits)
+
+
+def whole_number(text: str) -> int:
     if not (text.isascii() and text.isdigit() and len(text) < 19):
         raise ArgumentTypeError(f"expected a whole number, 0 or more, not {text!r}")
     return int(text)
@@ -74,3 +85,21 @@ def _amount(text: str, units: dict[str, int], expected: str) -> float:
     if not 0 <= amount < 1e15:
         raise ArgumentTypeError(f"expected {expected}, not {text!r}")
     return amount
+
+
+GLOBAL_OPTIONS = [
+    Option("-C --directory DIR", "use the checkout in or above DIR [BUCKETLOG_DIR]"),
+    Option("--timeout SECONDS", "how long to wait for the bucket; 30 [BUCKETLOG_TIMEOUT]", type=positive_seconds),
+    Option("--json", "print JSON, and errors as JSON on standard error"),
+    Option("-q --quiet", "print only results and errors", excludes="volume"),
+    Option("-v --verbose", "also log each failed request", excludes="volume"),
+]
+GLOBALS_WITH_VALUES = [flag for option in GLOBAL_OPTIONS if option.placeholder for flag in option.flags]
+
+KEY = Option("KEY", "any text; put -- before a key that starts with a dash")
+PREFIX = Option("[PREFIX]", "only the keys that start with this", default="")
+CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
+MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
+OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
+TTL = Option("--ttl SECONDS", "how long the lease outlives a holder that vanishes; 30", type=seconds, default=30.0)
+DRY_RUN = Option("--dry-run", "say what would be done, and change nothing")

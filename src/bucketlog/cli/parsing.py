@@ -7,12 +7,11 @@ from collections.abc import Iterable
 from functools import partial
 from typing import Any, NoReturn
 
-from bucketlog.cli.grammar import COMMANDS, GLOBAL_OPTIONS, GROUPS
-from bucketlog.cli.options import Command, Option, positive_seconds
+from bucketlog.cli.commands import COMMANDS, GROUPS, Command
+from bucketlog.cli.options import GLOBAL_OPTIONS, GLOBALS_WITH_VALUES, Option, positive_seconds
 from bucketlog.errors import InvalidInput
 
 _LITERAL = "\0"
-_TAKE_VALUES = [flag for option in GLOBAL_OPTIONS if option.placeholder for flag in option.flags]
 _OTHER_NAMES = {
     "delete": "del",
     "rm": "del",
@@ -43,9 +42,9 @@ def parse(words: list[str]) -> tuple[Command, Namespace]:
     at = words.index("--") if "--" in words else len(words)
     words, literal = words[:at], words[at + 1 :]
     # argparse drops or misreads some words after `--`, so they are marked with a byte that no argument can hold.
-    operands = [] if command.name == "lock" else [_LITERAL + word for word in literal]
+    operands = [] if command.handler().runs_child else [_LITERAL + word for word in literal]
     arguments, extra = _parser(command).parse_known_args([*words, *operands], Namespace(child=literal))
-    if extra or (command.name == "lock" and not literal):
+    if extra or (command.handler().runs_child and not literal):
         raise _misplaced(command, extra)
     if arguments.directory is None:
         arguments.directory = os.environ.get("BUCKETLOG_DIR") or "."
@@ -61,7 +60,7 @@ def _misplaced(command: Command, extra: list[str]) -> InvalidInput:
     see = f"See `bucketlog {command.name} --help`."
     if extra and extra[0].startswith("-"):
         return InvalidInput(f"`{command.name}` has no option {extra[0]}. {see}")
-    if command.name == "lock":
+    if command.handler().runs_child:
         return InvalidInput("Give the command to run after --, as in `bucketlog lock NAME -- make deploy`.")
     word = _unmarked(extra[0])
     return InvalidInput(f"There is one word too many, at {word!r}. Put quotes around text with spaces. {see}")
@@ -77,7 +76,7 @@ def _find_command(words: list[str]) -> tuple[Command, list[str]]:
     name = ""
     rest = iter(words)
     for word in rest:
-        if word in _TAKE_VALUES or re.fullmatch("-[qv]C", word):
+        if word in GLOBALS_WITH_VALUES or re.fullmatch("-[qv]C", word):
             flags += word, next(rest, "")
         elif word == "help" and not name:
             flags.append("--help")
@@ -110,24 +109,26 @@ def _no_such_command(name: str) -> InvalidInput:
 
 
 def _parser(command: Command) -> ArgumentParser:
+    handler = command.handler()
     parser = _Parser(
         prog=f"bucketlog {command.name}",
-        usage=usage(command),
+        usage=_usage(command),
         description=f"{command.help}.",
-        epilog=f"example:\n  {command.example}" if command.example else None,
+        epilog=f"example:\n  {handler.example}" if handler.example else None,
         allow_abbrev=False,  # a later option would change what an abbreviation means
         formatter_class=partial(RawDescriptionHelpFormatter, width=100, max_help_position=28),
     )
     parser._negative_number_matcher = re.compile(r"-\d")  # before Python 3.14, -1e5 is taken for an option
-    _add(parser, command.options)
+    _add(parser, handler.options)
     _add(parser.add_argument_group("options of every command"), GLOBAL_OPTIONS)
     return parser
 
 
-def usage(command: Command) -> str:
-    operands = [option.placeholder for option in command.options if not option.flags]
-    required = [f"{o.flags[-1]} {o.placeholder}" for o in command.options if o.settings.get("required")]
-    child = ["-- CMD..."] if command.name == "lock" else []
+def _usage(command: Command) -> str:
+    handler = command.handler()
+    operands = [option.placeholder for option in handler.options if not option.flags]
+    required = [f"{o.flags[-1]} {o.placeholder}" for o in handler.options if o.settings.get("required")]
+    child = ["-- CMD..."] if handler.runs_child else []
     return " ".join(["bucketlog", command.name, *operands, *required, "[options]", *child])
 
 

@@ -1,19 +1,22 @@
 """What a command's handler is given: its arguments, the console, and the way to its checkout."""
 
 import asyncio
+import os
 from argparse import Namespace
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
+from bucketlog.api.results import Position, Record
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
-from bucketlog.cli import readers, text
+from bucketlog.cli import text
 from bucketlog.cli.console import Console
 from bucketlog.errors import Unavailable
 
 ABSENT = 3
 TIMED_OUT = 11
+LAST_READ = "last-read"  # commands that read a checkout keep its `follow` awake, through the time on this file
 _QUIET_WAIT_S = 3.0
 _OFFLINE_ADVICE = "With --offline, the command reads the local copy as it is."
 
@@ -38,7 +41,8 @@ class Session:
         db = await open_async(self.args.directory, max_staleness, follow=follow, timeout=self.timeout_s)
         try:
             self.checkout = checkout = checkout_of(db)
-            readers.announce(checkout.folder)
+            with suppress(OSError):  # the file exists only where `follow` has run
+                os.utime(checkout.folder / LAST_READ)
             with self.console.progress("restoring") as progress:  # a checkout that is far behind restores
                 if not follow:
                     checkout.show_restores(progress)
@@ -78,6 +82,9 @@ class Session:
 
     def place(self, commit: int) -> str:
         return f"commit {commit}{' (offline: the bucket may have later commits)' if self.is_offline else ''}"
+
+    def absent(self, message: str, at: Position | Record, **which: str) -> int:
+        return self.console.error("Absent", message, ABSENT, **which, commit=at.commit, lineage=at.lineage)
 
     def note_count(self, count: int, noun: str, commit: int, lineage: str) -> None:
         """JSON output has the note only when it is empty, since then nothing else names the commit."""

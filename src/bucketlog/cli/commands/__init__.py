@@ -1,1 +1,75 @@
-"""One module for each group of commands. A handler takes a `Session`, and may return an exit code."""
+"""The commands' names, as `--help` lists them. Each one's options stand beside its handler, in the module named here.
+
+A module is imported only when one of its commands is used, so no command pays for another's imports.
+"""
+
+from importlib import import_module
+from typing import NamedTuple
+
+from bucketlog.cli.options import Handler
+
+
+class Command(NamedTuple):
+    name: str
+    place: str  # of its handler, as "module.function"
+    help: str
+
+    def handler(self) -> Handler:
+        module, function = self.place.split(".")
+        handler: Handler = getattr(import_module(f"{__name__}.{module}"), function)
+        return handler
+
+
+GROUPS = {
+    "Checkouts": [
+        Command("init", "checkouts.init", "Create a store, and make this folder a checkout of it"),
+        Command("join", "checkouts.join", "Make this folder a checkout of a store; run again, it resumes"),
+        Command("sync", "checkouts.sync", "Catch up once"),
+        Command("follow", "services.follow", "Keep up with the log until stopped"),
+        Command("status", "checkouts.status", "Show this checkout's position and health"),
+        Command("top", "top.top", "Show commits, leases, jobs and errors, live"),
+    ],
+    "Records": [
+        Command("get", "reads.get", "Print a record's value; exit 3 if it is absent"),
+        Command("scan", "reads.scan", "Print records in key order"),
+        Command("put", "writes.put", "Write a record"),
+        Command("del", "writes.delete", "Delete a record, or every record with a prefix"),
+        Command("txn", "writes.txn", "Make one atomic commit from a document on standard input"),
+        Command("outcome", "writes.outcome", "Settle a write whose outcome was unknown"),
+        Command("import", "files.import_file", "Write every record of a file in one commit"),
+        Command("export", "files.export", "Print records as JSON Lines that `import` reads"),
+    ],
+    "History": [
+        Command("log", "history.log", "List commits, newest first"),
+        Command("watch", "history.watch", "Print changes as they are committed"),
+    ],
+    "Leases and jobs": [
+        Command("lock", "leases.lock", "Run a command under a lease"),
+        Command("leases", "leases.leases", "List the leases that are held"),
+        Command("job submit", "jobs.submit", "Submit a job"),
+        Command("job list", "jobs.list_jobs", "List jobs, oldest first"),
+        Command("job show", "jobs.show", "Show a job and its attempts"),
+        Command("job wait", "jobs.wait", "Wait until a job has ended; exit 0 only if it is done"),
+        Command("job retry", "jobs.retry", "Make a failed, lost or cancelled job pending again"),
+        Command("job cancel", "jobs.cancel", "End a pending or running job"),
+        Command("schedule list", "schedules.list_schedules", "List the store's schedules, with their next slots"),
+        Command("schedule apply", "schedules.apply", "Give the store the schedules in bucketlog.toml, from now on"),
+        Command("schedule pause", "schedules.pause", "Submit none of a schedule's slots"),
+        Command("schedule resume", "schedules.resume", "Go on from a paused schedule's next slot"),
+        Command("work", "services.work", "Run the jobs that bucketlog.toml defines"),
+    ],
+    "Upkeep": [
+        Command("snapshot", "upkeep.snapshot", "Publish a snapshot now"),
+        Command("gc", "upkeep.collect", "Delete the objects that the kept history does not need"),
+        Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),
+        Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
+        Command(
+            "recover",
+            "upkeep.recover",
+            "Restart the log from this checkout, after the bucket lost or rolled back its head",
+        ),
+        Command("doctor", "doctor.doctor", "Explain what is wrong between this machine and the bucket"),
+        Command("completion", "completion.completion", "Print a shell's completion script"),
+    ],
+}
+COMMANDS = {command.name: command for group in GROUPS.values() for command in group}

@@ -8,14 +8,17 @@ from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import init_async, join_async
 from bucketlog.api.results import Status
 from bucketlog.cli import text
+from bucketlog.cli.options import OFFLINE, Option, byte_rate, takes, whole_number
 from bucketlog.cli.session import Session, optional
 from bucketlog.errors import Diverged, InvalidInput, Unavailable
 from bucketlog.local.folder import FOLDER_NAME, asides_of
 from bucketlog.snapshots.reports import spell_span
 
 _STATUS_TIMEOUT_S = 5.0  # someone who asks is often asking because the bucket is down
+_URL = Option("URL", "s3://bucket/prefix")
 
 
+@takes(_URL)
 async def init(session: Session) -> None:
     args = session.args
     workspace = _writable(args.directory)  # checked first, or a store would be created with no checkout
@@ -27,6 +30,11 @@ async def init(session: Session) -> None:
     )
 
 
+@takes(
+    _URL,
+    Option("--set-aside", "move local records that the log lacks to .bucketlog.aside-N, instead of refusing"),
+    Option("--limit-download RATE", "bytes a second, such as 20M", type=byte_rate),
+)
 async def join(session: Session) -> None:
     args, console = session.args, session.console
     workspace = _writable(args.directory)
@@ -47,6 +55,7 @@ async def join(session: Session) -> None:
     console.done(position, f"Joined {args.url} at commit {position.commit}, in {workspace}.")
 
 
+@takes(Option("--to COMMIT", "wait, up to the timeout, until this commit has arrived", type=whole_number))
 async def sync(session: Session) -> None:
     async with session.open(follow=session.args.to is not None) as db:
         checkout = checkout_of(db)
@@ -56,6 +65,7 @@ async def sync(session: Session) -> None:
             await checkout.env.offload(checkout.compact)  # other short commands do only the quick part
 
 
+@takes(OFFLINE)
 async def status(session: Session) -> int:
     session.timeout_s = session.args.timeout or _STATUS_TIMEOUT_S
     async with session.open() as db:

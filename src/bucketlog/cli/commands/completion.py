@@ -1,13 +1,12 @@
-"""`completion`: scripts made from the grammar. They never run bucketlog, so they answer at once."""
+"""`completion`: scripts made from the commands' options. They never run bucketlog, so they answer at once."""
 
 from collections.abc import Iterator
 from shlex import quote
 
-from bucketlog.cli.grammar import COMMANDS, GLOBAL_OPTIONS
-from bucketlog.cli.options import Option
+from bucketlog.cli.commands import COMMANDS
+from bucketlog.cli.options import GLOBAL_OPTIONS, GLOBALS_WITH_VALUES, Option, takes
 from bucketlog.cli.session import Session
 
-_GLOBALS_WITH_VALUES = [flag for option in GLOBAL_OPTIONS if option.placeholder for flag in option.flags]
 _FAMILIES = list(dict.fromkeys(name.split()[0] for name in COMMANDS if " " in name))
 
 # bash and zsh share this. It sets `offers` and `wants` from the words before the cursor, which are its arguments.
@@ -79,6 +78,10 @@ complete -c bucketlog -f
 """
 
 
+@takes(
+    Option("SHELL", "bash, zsh or fish", choices=["bash", "zsh", "fish"]),
+    example="source <(bucketlog completion bash)",
+)
 async def completion(session: Session) -> None:
     match session.args.shell:
         case "bash":
@@ -86,7 +89,7 @@ async def completion(session: Session) -> None:
         case "zsh":
             script = "#compdef bucketlog\n" + _choose() + _ZSH
         case _:
-            script = _FISH.format(takes_value=" ".join(_GLOBALS_WITH_VALUES), families=" ".join(_FAMILIES))
+            script = _FISH.format(takes_value=" ".join(GLOBALS_WITH_VALUES), families=" ".join(_FAMILIES))
             script += "".join(f"complete -c bucketlog {rule}\n" for rule in _fish_rules())
     session.console.write(script.encode())
 
@@ -101,7 +104,7 @@ def _next_words(family: str) -> dict[str, str]:
 def _choose() -> str:
     cases = (f"        {pattern}) {action} ;;" for pattern, action in _cases())
     families = "|".join(f"{family},*" for family in _FAMILIES)
-    return _CHOOSE.format(takes_value="|".join(_GLOBALS_WITH_VALUES), families=families, cases="\n".join(cases))
+    return _CHOOSE.format(takes_value="|".join(GLOBALS_WITH_VALUES), families=families, cases="\n".join(cases))
 
 
 def _cases() -> Iterator[tuple[str, str]]:
@@ -115,9 +118,10 @@ def _cases() -> Iterator[tuple[str, str]]:
     for family in "", *_FAMILIES:
         yield f"{family},*", _action([*_next_words(family), *common], [])
     for command in COMMANDS.values():
-        yield from after_flags(quote(command.name), list(command.options))
-        operands = [option for option in command.options if not option.flags]
-        words = [word for option in command.options for word in option.flags[-1:] or _choices(option)]
+        options = list(command.handler().options)
+        yield from after_flags(quote(command.name), options)
+        operands = [option for option in options if not option.flags]
+        words = [word for option in options for word in option.flags[-1:] or _choices(option)]
         yield f"{quote(command.name)},*", _action([*words, *common], operands)
 
 
@@ -139,7 +143,8 @@ def _fish_rules() -> Iterator[str]:
         yield from (f"{when(family)} -a {word} -d {quote(help)}" for word, help in _next_words(family).items())
     yield from map(_fish_option, GLOBAL_OPTIONS)
     for command in COMMANDS.values():
-        yield from (f"{when(command.name)} {rule}" for option in command.options if (rule := _fish_option(option)))
+        options = list(command.handler().options)
+        yield from (f"{when(command.name)} {rule}" for option in options if (rule := _fish_option(option)))
 
 
 def _fish_option(option: Option) -> str:

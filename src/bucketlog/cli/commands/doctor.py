@@ -4,6 +4,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
 from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
+from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.environment import Environment
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
@@ -12,6 +13,7 @@ from bucketlog.jobs.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 
 
+@takes(Option("[URL]", "s3://bucket/prefix; this checkout's store unless given"))
 async def doctor(session: Session) -> int:
     url = session.args.url or _own_url(session.args.directory)
     findings = await diagnose(url, Environment(), session.timeout_s)

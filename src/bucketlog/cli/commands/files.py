@@ -7,10 +7,32 @@ from typing import IO, cast
 
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN, Console
+from bucketlog.cli.options import MESSAGE, OFFLINE, PREFIX, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 
 
+@takes(
+    Option("FILE", "JSON Lines, CSV or TSV; gzip or plain; - is standard input"),
+    Option("--format FORMAT", "jsonl, csv or tsv, if the file does not tell", choices=["jsonl", "csv", "tsv"]),
+    Option("--key FIELD", 'the column or field that holds the keys; not for lines of {"key", "value"}'),
+    Option("--prefix PREFIX", "put this before every key", default=""),
+    Option("--encoding NAME", "the file's encoding if it is not UTF-8, such as cp1252 or utf-16"),
+    Option("--quoting STYLE", "none if quotes are just text, double if they enclose cells", choices=["none", "double"]),
+    Option(
+        "--duplicates WAY",
+        "refuse a repeated key (the default), or keep the last",
+        choices=["refuse", "last"],
+        default="refuse",
+    ),
+    Option(
+        "--type COLUMN=TYPE",
+        "read a CSV column as int, float, number, bool or json; may be repeated",
+        action="append",
+    ),
+    MESSAGE,
+    example="bucketlog import people.csv --key email --type age=int",
+)
 async def import_file(session: Session) -> None:
     args, console = session.args, session.console
     types = dict(map(_column_type, args.type or ()))
@@ -40,6 +62,11 @@ async def import_file(session: Session) -> None:
         session.console.done(done, summary if done.records else "The file has no records, so nothing was written.")
 
 
+@takes(
+    PREFIX,
+    Option("-o --output FILE", "write this file instead, whole or not at all; gzipped if it ends in .gz"),
+    OFFLINE,
+)
 async def export(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:

@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
+from bucketlog.cli.options import PREFIX, Option, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.history.events import Commit, Event, LineageChanged
 
@@ -15,6 +16,15 @@ _TERMINAL_COMMITS = 20
 _SHOWN_KEYS = 10
 
 
+@takes(
+    Option("[PREFIX]", "only the commits that changed a key that starts with this"),
+    Option("--key KEY", "only the commits that changed this key, with its values"),
+    Option("-n --limit N", "at most this many; 20 on a terminal", type=whole_number),
+    Option("--from COMMIT", "from this commit on, oldest first", type=whole_number, dest="first", excludes="start"),
+    Option("--after COMMIT", "from the commit after this one, oldest first", type=whole_number, excludes="start"),
+    Option("--reverse", "oldest first"),
+    Option("--system", "also the commits that touch only leases and jobs"),
+)
 async def log(session: Session) -> None:
     args, console = session.args, session.console
     after = _after(args)
@@ -36,6 +46,12 @@ async def log(session: Session) -> None:
             console.note(f"Showing {limit} commits; --limit N shows more.")
 
 
+@takes(
+    PREFIX,
+    Option("--from COMMIT", "start with this commit's changes", type=whole_number, dest="first", excludes="start"),
+    Option("--after COMMIT", "resume: start with the commit after this one", type=whole_number, excludes="start"),
+    Option("--to COMMIT", "end after this commit", type=whole_number),
+)
 async def watch(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open(follow=True) as db:

@@ -8,12 +8,25 @@ from pathlib import Path
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
-from bucketlog.cli.session import ABSENT, TIMED_OUT, Session
+from bucketlog.cli.options import Option, seconds, takes, whole_number
+from bucketlog.cli.session import TIMED_OUT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.protocol.documents import parse_json
 
+_JOB_STATES = ["pending", "running", "done", "failed", "lost", "cancelled"]
+_JOB_ID = Option("ID", "the job's id")
 
+
+@takes(
+    Option("NAME", "a job that bucketlog.toml, or some runner, defines"),
+    Option("--id ID", "the same id is the same job, however often it is submitted"),
+    Option("--args JSON", "given to the job as BUCKETLOG_JOB_ARGS"),
+    Option("--queue QUEUE", "in place of the definition's"),
+    Option("--priority N", "in place of the definition's; higher runs first", type=int),
+    Option("--delay SECONDS", "do not start it sooner", type=seconds, default=0),
+    example="""bucketlog job submit reindex --id reindex-2027-01 --args '{"shard": 3}'""",
+)
 async def submit(session: Session) -> None:
     args = session.args
     job_args = None if args.args is None else parse_json(os.fsencode(args.args), "--args")
@@ -37,6 +50,11 @@ def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
             session.console.note(f"{CONFIG_NAME} does not define {job.name!r}, so it waits for a runner that does.")
 
 
+@takes(
+    Option("--state STATE", f"one of {', '.join(_JOB_STATES)}", choices=_JOB_STATES),
+    Option("--name NAME", "only the jobs of this name"),
+    Option("-n --limit N", "only the newest N", type=whole_number),
+)
 async def list_jobs(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:
@@ -49,6 +67,7 @@ async def list_jobs(session: Session) -> None:
         session.note_count(len(jobs), "job", db.position.commit, db.position.lineage)
 
 
+@takes(_JOB_ID)
 async def show(session: Session) -> int:
     async with session.open() as db:
         if (job := await db.jobs.show(session.args.id)) is None:
@@ -57,6 +76,7 @@ async def show(session: Session) -> int:
     return 0
 
 
+@takes(_JOB_ID, Option("-w --wait SECONDS", "exit 11 if it has not ended after this long", type=seconds))
 async def wait(session: Session) -> int:
     async with session.open(follow=True, max_staleness=5.0) as db:
         if (job := await db.jobs.wait(session.args.id, session.args.wait)) is None:
@@ -68,11 +88,13 @@ async def wait(session: Session) -> int:
     return 0 if job.state == "done" else 1
 
 
+@takes(_JOB_ID)
 async def retry(session: Session) -> int:
     async with session.open_to_write() as db:
         return _report_change(session, db, await db.jobs.retry(session.args.id))
 
 
+@takes(_JOB_ID)
 async def cancel(session: Session) -> int:
     async with session.open_to_write() as db:
         return _report_change(session, db, await db.jobs.cancel(session.args.id))
@@ -88,7 +110,7 @@ def _report_change(session: Session, db: AsyncDatabase, job: Job | None) -> int:
 def _absent(session: Session, db: AsyncDatabase) -> int:
     id, at = session.args.id, db.position
     message = f"There is no job {id!r} at commit {at.commit}. `bucketlog job list` shows those that are kept."
-    return session.console.error("Absent", message, ABSENT, id=id, commit=at.commit, lineage=at.lineage)
+    return session.absent(message, at, id=id)
 
 
 def _describe(job: Job) -> Iterator[str]:

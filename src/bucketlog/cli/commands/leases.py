@@ -8,6 +8,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
+from bucketlog.cli.options import TTL, Option, seconds, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput, LeaseHeld
 from bucketlog.leases.grants import read_grant, user_lease
@@ -15,6 +16,15 @@ from bucketlog.leases.grants import read_grant, user_lease
 _NOTICEABLE_WAIT_S = 1.0
 
 
+@takes(
+    Option("NAME", "the lease's name"),
+    TTL,
+    Option("-n --no-wait", "exit 5 at once if the lease is held", excludes="wait"),
+    Option("-w --wait SECONDS", "wait at most this long, instead of for ever", type=seconds, excludes="wait"),
+    Option("-E --held-exit-code CODE", "exit with this instead of 5", type=whole_number),
+    example="bucketlog lock deploy -w 60 -- ./deploy.sh production",
+    runs_child=True,
+)
 async def lock(session: Session) -> int:
     args = session.args
     if (args.held_exit_code or 0) > 255:
@@ -39,6 +49,7 @@ async def _explain_the_wait(session: Session, checkout: Checkout) -> None:
             session.console.note(f"Waiting for {session.args.name!r}, which {grant.holder} (pid {grant.pid}) holds.")
 
 
+@takes()
 async def leases(session: Session) -> None:
     console = session.console
     async with session.open() as db:

@@ -7,19 +7,24 @@ from functools import partial
 from bucketlog.api.views import Scan
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.session import ABSENT, Session
+from bucketlog.cli.options import KEY, OFFLINE, PREFIX, Option, takes, whole_number
+from bucketlog.cli.session import Session
 from bucketlog.local.view import Columns
 
 
+@takes(
+    KEY,
+    OFFLINE,
+    Option("--at COMMIT", "as it was at this commit", type=whole_number, excludes="time"),
+    Option("-r --raw", "print a string without its quotes"),
+)
 async def get(session: Session) -> int:
     args, console = session.args, session.console
     async with session.open() as db:
         record = await (db.get(args.key) if args.at is None else db.get_at(args.key, args.at))
         if not record.exists:
             message = f"There is no record {record.key!r} at {session.place(record.commit)}."
-            return console.error(
-                "Absent", message, ABSENT, key=record.key, commit=record.commit, lineage=record.lineage
-            )
+            return session.absent(message, record, key=record.key)
         if console.is_json:
             console.documents([record])
         elif args.raw and isinstance(record.value, str):
@@ -30,6 +35,16 @@ async def get(session: Session) -> int:
     return 0
 
 
+@takes(
+    PREFIX,
+    Option("--start KEY", "from this key"),
+    Option("--end KEY", "up to, but not including, this key"),
+    Option("-n --limit N", "at most this many", type=whole_number),
+    Option("--reverse", "last key first"),
+    Option("--keys", "print only the keys", excludes="shape"),
+    Option("--count", "print only how many there are", excludes="shape"),
+    OFFLINE,
+)
 async def scan(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:

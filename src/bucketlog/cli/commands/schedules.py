@@ -2,10 +2,14 @@
 
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.cli import text
-from bucketlog.cli.session import ABSENT, Session
+from bucketlog.cli.options import CONFIG, DRY_RUN, Option, takes
+from bucketlog.cli.session import Session
 from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
 
+_SCHEDULE = Option("NAME", "the scheduled job's name")
 
+
+@takes()
 async def list_schedules(session: Session) -> None:
     console = session.console
     async with session.open() as db:
@@ -18,6 +22,12 @@ async def list_schedules(session: Session) -> None:
         session.note_count(len(found), "schedule", db.position.commit, db.position.lineage)
 
 
+@takes(
+    Option("[NAME]", "only this job's; it is removed if the file has none"),
+    CONFIG,
+    Option("--prune", "also remove the schedules of jobs that the file does not define"),
+    DRY_RUN,
+)
 async def apply(session: Session) -> None:
     args = session.args
     async with session.open() if args.dry_run else session.open_to_write() as db:
@@ -29,11 +39,13 @@ async def apply(session: Session) -> None:
             session.console.note("No job has a schedule.")
 
 
+@takes(_SCHEDULE, DRY_RUN)
 async def pause(session: Session) -> int:
     async with session.open() if session.args.dry_run else session.open_to_write() as db:
         return _report_one(session, db, await db.schedules.pause(session.args.name, dry_run=session.args.dry_run))
 
 
+@takes(_SCHEDULE, DRY_RUN)
 async def resume(session: Session) -> int:
     async with session.open() if session.args.dry_run else session.open_to_write() as db:
         return _report_one(session, db, await db.schedules.resume(session.args.name, dry_run=session.args.dry_run))
@@ -43,7 +55,7 @@ def _report_one(session: Session, db: AsyncDatabase, change: ScheduleChange | No
     if change is None:
         name, at = session.args.name, db.position
         message = f"There is no schedule {name!r} at commit {at.commit}. `bucketlog schedule list` shows them."
-        return session.console.error("Absent", message, ABSENT, name=name, commit=at.commit, lineage=at.lineage)
+        return session.absent(message, at, name=name)
     _report(session, [change])
     return 0
 

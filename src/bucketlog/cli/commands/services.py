@@ -4,23 +4,26 @@ import asyncio
 import logging
 import signal
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from typing import get_args
 
 from msgspec.structs import asdict
 
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Checkout
-from bucketlog.cli import logs, readers
-from bucketlog.cli.session import Session
+from bucketlog.cli import logs
+from bucketlog.cli.options import CONFIG, TTL, Option, address, takes, whole_number
+from bucketlog.cli.session import LAST_READ, Session
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
 from bucketlog.tasks import Signal
 
 _LOOK_S = 0.25
 _OUTAGE_S = 5.0  # of failing polls; single failures are everyday
+_METRICS = Option("--metrics [HOST:]PORT", "serve Prometheus metrics; on loopback unless HOST is given", type=address)
 
 
+@takes(_METRICS, is_service=True)
 async def follow(session: Session) -> None:
     stopped = Signal()
     signals: list[int] = []
@@ -32,19 +35,35 @@ async def follow(session: Session) -> None:
     session.on_signal = on_signal
     async with session.open(follow=True, max_staleness=None) as db:
         checkout, start = checkout_of(db), db.position
-        readers.listen(checkout.folder)
-        read_at = readers.last_read_ns(checkout.folder)
+        with suppress(OSError):
+            (checkout.folder / LAST_READ).touch()
+        read_at = _last_read_ns(checkout)
         with _monitored(session, checkout):
             logs.event("following", url=checkout.bucket.url, commit=start.commit, lineage=start.lineage)
             while not signals:
                 await stopped.wait(_LOOK_S)
-                if read_at != (read_at := readers.last_read_ns(checkout.folder)):
+                if read_at != (read_at := _last_read_ns(checkout)):
                     checkout.wake()
                 if isinstance(checkout.health.error, Diverged | NotRestored):  # only a person can mend these
                     raise checkout.health.error
             logs.event("stopped", signal=signal.Signals(signals[0]).name)
 
 
+def _last_read_ns(checkout: Checkout) -> int | None:
+    with suppress(OSError):
+        return (checkout.folder / LAST_READ).stat().st_mtime_ns
+    return None
+
+
+@takes(
+    Option("--until-idle", "end when no job is pending or running anywhere"),
+    TTL,
+    Option("-j --concurrency N", "jobs at once; 1", type=whole_number, default=1),
+    Option("--queue QUEUE", 'take work from this queue instead of "default"; may be repeated', action="append"),
+    CONFIG,
+    _METRICS,
+    is_service=True,
+)
 async def work(session: Session) -> int:
     args, control = session.args, WorkControl()
     events = {"started": 0} | {outcome: 0 for outcome in get_args(Outcome) if outcome != "running"}

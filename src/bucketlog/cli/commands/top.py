@@ -9,6 +9,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.cli import logs, screen, text
 from bucketlog.cli.activity import Activity, Picture
 from bucketlog.cli.console import STDOUT
+from bucketlog.cli.options import Option, positive_seconds, takes
 from bucketlog.cli.screen import BAR, BOLD, DIM, PLAIN, RED, Line
 from bucketlog.cli.session import Session
 from bucketlog.errors import Diverged, Unavailable
@@ -21,6 +22,10 @@ _BAD_STATES = "abandoned", "failed", "lost"
 Section = tuple[str, Sequence[str], list[Sequence[object]]]  # title, headings, rows
 
 
+@takes(
+    Option("--interval SECONDS", "between refreshes; 1", type=positive_seconds, default=1.0),
+    Option("--once", "print one screen and end, as it does without a terminal"),
+)
 async def top(session: Session) -> int:
     args, console = session.args, session.console
     session.timeout_s = args.timeout or _TIMEOUT_S

@@ -6,11 +6,15 @@ from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import recover_async
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
+from bucketlog.cli.options import DRY_RUN, MESSAGE, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.snapshots.reports import spell_span
 
+_YES = Option("-y --yes", "do not ask first")
 
+
+@takes(Option("--full", "upload every part afresh, which replaces a damaged one"))
 async def snapshot(session: Session) -> None:
     async with session.open() as db:
         with session.console.progress("uploading") as progress:
@@ -22,6 +26,12 @@ async def snapshot(session: Session) -> None:
         )
 
 
+@takes(
+    DRY_RUN,
+    Option("--keep-history TIME", "keep this much history, such as 7d, instead of the store's setting", type=span),
+    Option("--remember", "make --keep-history the store's setting"),
+    _YES,
+)
 async def collect(session: Session) -> None:
     args = session.args
     if args.remember and args.keep_history is None:
@@ -52,6 +62,7 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
         _require_consent(session, "Drop it", " ".join(losses))
 
 
+@takes(Option("--bucket", "download and check every object in the bucket instead"))
 async def verify(session: Session) -> None:
     async with session.open() as db:
         with session.console.progress("checking") as progress:
@@ -65,6 +76,7 @@ async def verify(session: Session) -> None:
         session.console.done(result, summary)
 
 
+@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), MESSAGE, _YES)
 async def rewind(session: Session) -> None:
     args = session.args
     async with session.open() as db:
@@ -83,6 +95,7 @@ async def rewind(session: Session) -> None:
         )
 
 
+@takes(DRY_RUN, MESSAGE, _YES)
 async def recover(session: Session) -> None:
     args = session.args
     if args.dry_run or not args.yes:

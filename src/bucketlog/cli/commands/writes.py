@@ -7,13 +7,24 @@ from bucketlog.api.results import Saved
 from bucketlog.api.transactions import Transaction
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
+from bucketlog.cli.options import KEY, MESSAGE, Option, takes, whole_number
 from bucketlog.cli.session import ABSENT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol import documents
 
 _MAX_INPUT_BYTES = 4 * documents.MAX_COMMIT_BYTES  # room for indentation and escapes
+_IF_VERSION = Option("--if-version N", "only if the record has this version", type=whole_number, excludes="condition")
 
 
+@takes(
+    KEY,
+    Option("VALUE", "a JSON document, or - to read it from standard input"),
+    _IF_VERSION,
+    Option("--if-absent", "only if there is no such record", excludes="condition"),
+    Option("-s --string", "store VALUE as a string, instead of reading it as JSON"),
+    MESSAGE,
+    example="""bucketlog put builds/api/17 '{"ok": true}'""",
+)
 async def put(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
@@ -25,6 +36,12 @@ async def put(session: Session) -> None:
         _report(session, saved)
 
 
+@takes(
+    KEY,
+    _IF_VERSION,
+    Option("--prefix", "delete every key that starts with KEY, in one commit", excludes="condition"),
+    MESSAGE,
+)
 async def delete(session: Session) -> None:
     args = session.args
     if args.prefix:
@@ -59,6 +76,10 @@ async def _delete_prefix(session: Session, prefix: str) -> None:
         session.console.done({"commit": commit, "lineage": saved.lineage, "deleted": deleted}, summary)
 
 
+@takes(
+    MESSAGE,
+    example="""echo '{"expect": {"a": 0}, "put": {"a": 1}, "delete": ["b"], "add": {"n": 1}}' | bucketlog txn""",
+)
 async def txn(session: Session) -> None:
     async with session.open_to_write() as db:
         document = documents.parse_transaction(_read_input(session, "the transaction"))
@@ -67,6 +88,7 @@ async def txn(session: Session) -> None:
         _report(session, await db.commit(**document))
 
 
+@takes(Option("ID", "from the write's error message"))
 async def outcome(session: Session) -> int:
     async with session.open() as db:
         found = await db.outcome(session.args.id)

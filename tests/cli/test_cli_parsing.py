@@ -1,15 +1,17 @@
-"""Parsing, help, completion and the manual, which all follow one table."""
+"""Parsing, help, completion and the manual, which all follow the handlers' options."""
 
+import inspect
 import re
 import shutil
 import subprocess
-from importlib import import_module
+import sys
 from pathlib import Path
 
 import pytest
 
 import bucketlog
-from bucketlog.cli.grammar import COMMANDS, GLOBAL_OPTIONS
+from bucketlog.cli.commands import COMMANDS
+from bucketlog.cli.options import GLOBAL_OPTIONS
 from bucketlog.cli.parsing import Answered, parse
 
 MANUAL = (Path(__file__).parents[2] / "docs" / "commands.md").read_text()
@@ -22,9 +24,8 @@ def flags_in(section):
 
 @pytest.mark.parametrize("command", COMMANDS.values(), ids=COMMANDS)
 def test_a_command_has_a_handler_help_and_exactly_its_flags_in_the_manual(command):
-    module, function = command.handler.split(".")
-    assert callable(getattr(import_module(f"bucketlog.cli.commands.{module}"), function))
-    flags = {flag for option in command.options for flag in option.flags}
+    assert inspect.iscoroutinefunction(command.handler().run)
+    flags = {flag for option in command.handler().options for flag in option.flags}
     assert flags_in(SECTIONS[command.name]) == flags
     with pytest.raises(Answered) as help:
         parse(["help", *command.name.split()])
@@ -122,6 +123,18 @@ def test_help_version_and_usage_errors(nowhere):
     assert re.fullmatch(r"bucketlog \d\S+\n", nowhere("--version").out)
     assert nowhere.error("get", code=2)["error"] == "InvalidInput"
     assert "bucketlog join" in nowhere("get", "a", code=9).err
+
+
+@pytest.mark.parametrize(("line", "loaded"), [("get a", {"reads"}), ("--help", set())])
+def test_a_command_loads_only_its_own_module(cli, line, loaded):
+    listing = "import atexit, sys, bucketlog.cli; atexit.register(lambda: print(*sys.modules)); bucketlog.cli.main()"
+    done = subprocess.run(
+        [sys.executable, "-c", listing, *line.split()], cwd=cli.folder, capture_output=True, text=True
+    )
+    modules = set(done.stdout.splitlines()[-1].split())
+    assert done.returncode == (3 if loaded else 0), done.stderr
+    assert {name.rpartition(".")[2] for name in modules if name.startswith("bucketlog.cli.commands.")} == loaded
+    assert not modules & {"bucketlog.jobs", "botocore", "prometheus_client"}
 
 
 OFFERS = {
