@@ -16,8 +16,11 @@ class Signal:
 
     def __init__(self) -> None:
         self._waiters: dict[asyncio.Future[None], None] = {}
+        self.relays: list[Signal] = []  # notified with it
 
     def notify(self) -> None:
+        for relay in self.relays:
+            relay.notify()
         for waiter in self._waiters:
             _wake(waiter)
 

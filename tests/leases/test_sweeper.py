@@ -109,7 +109,8 @@ async def test_a_heartbeat_is_deleted_only_once_its_grant_can_never_be_open(monk
         a, b = await world.start("a", timeout=100), await world.start("b")
         held = await take(b, "held")
         await a.run(a.db.sync())
-        world.bucket.inject("slow_down", "PUT", "head", client="a")
+        for key in "head", "inbox/":
+            world.bucket.inject("slow_down", "PUT", key, client="a")
         a.spawn(claim(checkout_of(a), "job/pending", TTL))
         await asyncio.sleep(15)
         a.crash()

@@ -26,7 +26,8 @@ async def test_goamz_a_failed_read_is_never_an_empty_or_a_current_store(fault):
         for attempt in b.db.get("k"), b.db.sync(), b.db.put("j", 1), newcomer.join(), newcomer.init():
             with pytest.raises(Unavailable):
                 await attempt
-        assert world.bucket.objects == objects
+        census = {key: found for key, found in world.bucket.objects.items() if key.startswith("census/")}
+        assert world.bucket.objects == objects | census  # any open checkout may leave a marker at any time
         world.bucket.heal(failing)
         assert (await b.db.get("k")).value == 1
 

@@ -36,9 +36,9 @@ async def values_of(node, key):
 async def test_an_abandoned_write_never_lands_after_its_callers_next(ending):
     with World(bucket=VirtualBucket(0, profile="s3")) as world:
         a = await under_a_combiner(world)
-        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=1)
+        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)  # its post and its ring
         old = asyncio.create_task(a.db.put("k", "old"))
-        await held.reached()
+        await held.reached(2)
         if ending == "cancelled":
             old.cancel()
         elif ending == "unknown":
@@ -94,7 +94,7 @@ async def test_a_timeout_names_the_write_that_it_cut_short(write, fault, is_save
 async def test_a_write_that_was_cancelled_before_it_was_sent_names_nothing():
     with World() as world:
         a = await world.start("a", follow=False)
-        world.bucket.inject("hang", "GET", count=1)
+        world.bucket.inject("hang", "GET", "head", count=1)
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1):
                 await a.db.put("k", 1)

@@ -62,7 +62,10 @@ async def test_a_lone_commit_takes_two_requests():
         a = await world.start("a", follow=False)
         before = world.bucket.count()
         await a.db.put("k", 1)
-        assert world.bucket.count() - before == 2
+        assert world.bucket.count() - before == 3  # a new process listens for the bell as it reads head
+        await asyncio.sleep(10)
+        await a.db.put("k", 2)
+        assert world.bucket.count() - before == 5
 
 
 @virtual

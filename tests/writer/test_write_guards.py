@@ -4,18 +4,20 @@ import asyncio
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.frames import attachment_payload, encode_attachment
+from bucketlog.protocol.frames import encode_attachment
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.tasks import Signal
 from bucketlog.tuning import Tuning
-from bucketlog.writer.attachments import Attachments, Prepared, ReadAhead
+from bucketlog.writer.bell import Bell
 from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.large import Preparations
 from bucketlog.writer.pending import Exposure, Write
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -268,22 +270,25 @@ async def test_a_large_commit_whose_upload_was_collected_is_uploaded_again():
 
 @pytest.mark.parametrize("change", ["put", "large put", "rewind", "restore"])
 @virtual
-async def test_records_that_were_read_ahead_are_read_again_once_they_have_changed(change):
-    with World(tuning=NOTHING_INLINE if change == "restore" else Tuning(attachment_bytes=50)) as world:
+async def test_a_large_commit_is_judged_on_records_that_changed_while_it_was_prepared(change):
+    with World(
+        tuning=replace(NOTHING_INLINE if change == "restore" else Tuning(attachment_bytes=50), large_keys=2)
+    ) as world:
         a, b = await two_checkouts(world)
         await a.db.put("k", "old")
-        local = checkout_of(a.db)._local
-        at = local.view().position
-        upload = encode_attachment(build_request(put={"k": "mine"}).writes, at)
-        prepared = Prepared(attachment_payload(at.store_id, upload), at.round)
-        prepared.overwritten[b"k"] = local.view().get(b"k")
+        upload = world.bucket.inject(
+            "hold", "PUT", "lineages/", client="a", count=1, when=lambda key: "/attachments/" in key
+        )
+        writing = a.spawn(a.db.commit(put=dict.fromkeys("ijk", "mine")))
+        await upload.reached()
+        await asyncio.sleep(1)
         await (b.db.rewind(0) if change == "rewind" else b.db.put("k", "new" * (100 if change == "large put" else 1)))
         if change == "restore":
             await forget_history(b)
-        await a.db.sync()
-        view = local.view()
-        prepared.advance(local, view.position)
-        assert ReadAhead(view, [prepared]).get(b"k") == view.get(b"k") != (b'"old"', at.commit)
+        upload.release()
+        saved = await writing
+        assert (await b.db.get("k")).version == saved.commit
+        await b.db.verify()  # which recomputes the digest
 
 
 @virtual
@@ -292,15 +297,15 @@ async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_
         checkout = checkout_of((await world.start("a", timeout=5)).db)
         at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
         world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
-        attachments = Attachments(checkout.client, checkout._local, at.store_id, Signal())
+        attachments = Preparations(checkout.client, checkout._local, checkout._replica, Signal())
         world.bucket.inject("outage", "GET", key)
-        assert attachments.prepared(key) is None
+        assert attachments.prepared(b"id", Request(attachment=key)) is None
         await asyncio.sleep(120)
         world.bucket.heal()
         for _ in range(2):
-            assert attachments.prepared(key) is None
+            assert attachments.prepared(b"id", Request(attachment=key)) is None
             await asyncio.sleep(1)
-        assert attachments.prepared(key).writes == writes
+        assert attachments.prepared(b"id", Request(attachment=key)).writes == writes
 
 
 # The inbox
@@ -322,6 +327,6 @@ async def test_a_combiner_hears_every_post_in_spite_of(trouble):
             world.bucket.write(names.new_post(at.round, bytes(16), 1, random), b"junk")
         else:
             world.bucket.inject(*trouble, names.INBOX, count=4)
-        inbox = Inbox(checkout.client, at.store_id, RecentRounds(at), Signal())
+        inbox = Inbox(checkout.client, Bell(checkout.client, at.store_id), at.store_id, RecentRounds(at), Signal())
         await asyncio.sleep(5)
         assert {proposal.id for proposal in inbox.proposals()} == {proposal.id for proposal in proposals}

@@ -1,7 +1,8 @@
 """The tries of one transaction: optimistic at first, then in turn with those that it collides with."""
 
 import inspect
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from bucketlog.api.results import Saved, Transacted
@@ -11,8 +12,10 @@ from bucketlog.checkout import Checkout
 from bucketlog.checkout.turns import Turn, contended_key
 from bucketlog.errors import Conflict, Corrupt, InvalidInput, OutcomeUnknown
 from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import show_key
 
 _CONFLICTS_BEFORE_QUEUEING = 2
+_CLAIM_SLACK_S = 1.5  # the bucket's clock is known to about a second
 
 
 class TransactionRuns:
@@ -44,11 +47,13 @@ class TransactionRuns:
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
+        began_at = self._checkout.env.now()
         transaction = Transaction(View(view, self._checkout.note_damage), self._checkout)
         if inspect.isawaitable(value := function(transaction)):
             value = await value
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
+        run_s = self._checkout.env.now() - began_at
         request, turn = await transaction._request(self._message), self._turn
         if not request.writes.keys:
             await self._leave_queue()
@@ -65,17 +70,31 @@ class TransactionRuns:
             self._conflicts += 1
             if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and self._checkout.env.now() >= self._give_up_at:
                 raise
-            if turn is None and conflict.key is not None and self._conflicts >= _CONFLICTS_BEFORE_QUEUEING:
+            if conflict.key is None or self._conflicts < _CONFLICTS_BEFORE_QUEUEING:
+                return None
+            if turn is None:
                 await self._queue_for(conflict.key.encode())
+            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING:  # beaten in its own turn
+                seconds = 2 * run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
+                with self._queueing():
+                    await turn.claim_right_of_way(request, conflict.key.encode(), seconds)
         return None
 
     async def _queue_for(self, key: bytes) -> None:
         self._turn = Turn(self._checkout, key)
+        with self._queueing():
+            if not await self._turn.take(self._give_up_at):
+                raise Conflict(
+                    f"Other transactions kept {show_key(key)!r} busy until the timeout, so nothing was written.",
+                    show_key(key),
+                )
+
+    @contextmanager
+    def _queueing(self) -> Iterator[None]:
         try:
-            await self._turn.take()
+            yield
         except OutcomeUnknown as error:  # its id is the ticket's: `outcome` would call the transaction saved
             raise self._checkout.client.unavailable("queue for a contended key, so nothing was written") from error
-        self._give_up_at = self._checkout.env.now() + self._checkout.timeout_s
 
     async def _leave_queue(self) -> None:
         turn, self._turn = self._turn, None

@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import atexit
+import os
+import weakref
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial, wraps
@@ -138,6 +141,7 @@ class Database(Writes):
         inner._owns_loop = True
         # Feeds and leases refer to the thread, and may outlive this object.
         self._stop_watching = when_dropped(thread, thread.loop, partial(_close_and_stop, inner))
+        _opened_by[self] = os.getpid()
 
     scan = _blocking(AsyncDatabase.scan)
     view = _blocking(AsyncDatabase.view)
@@ -238,3 +242,15 @@ async def _close_and_stop(database: AsyncDatabase) -> None:
         await database.close()
     finally:
         asyncio.get_running_loop().stop()
+
+
+_opened_by: weakref.WeakKeyDictionary[Database, int] = weakref.WeakKeyDictionary()
+
+
+@atexit.register
+def _hand_over() -> None:
+    """A script that ends with the combiner's role would leave other writers waiting for it."""
+    for database, process in list(_opened_by.items()):
+        checkout = database._inner._open_checkout
+        if process == os.getpid() and checkout and checkout.health.has_role:
+            database.close()

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import logging
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -23,6 +24,7 @@ _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behin
 _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _DELETE_BATCH_KEYS = 1000
+_DISTANCE_SAMPLES = 12
 
 logger = logging.getLogger("bucketlog")
 
@@ -111,6 +113,7 @@ class BucketClient:
         self._read_keys: set[str] = set()
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
+        self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self.failures = self.denials = 0
         self.last_failure: Unknown | None = None
 
@@ -126,11 +129,18 @@ class BucketClient:
     async def with_short_timeout(self, least_timeout_s: float, request: Callable[[float], Awaitable[T]]) -> T:
         """One request with a short timeout, which grows while the bucket or the link is slow."""
         began_at = self.env.now()
-        reply = await request(min(_LONGEST_TIMEOUT_S, max(least_timeout_s, 3 * self.latency_s)))
+        longest_s = min(_LONGEST_TIMEOUT_S, 0.8 * self.patience_s)  # a read that waits for a hung one has time left
+        reply = await request(max(least_timeout_s, min(longest_s, 3 * self.latency_s)))
         self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
         if not isinstance(reply, Unknown):
             self.clock.note_reply()
+            self._answer_times_s.append(self.env.now() - began_at)
         return reply
+
+    @property
+    def distance_s(self) -> float:
+        """The quickest recent answer. It shows the link and this process's load, without the bucket's own scatter."""
+        return max(0.0, min(self._answer_times_s, default=0.0))
 
     def note_failure(self, what: str, failure: Unknown) -> None:
         self.failures += 1

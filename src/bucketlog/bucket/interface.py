@@ -11,6 +11,7 @@ from typing import Final, NoReturn, Protocol
 from msgspec import Struct
 
 CREATE: Final = "*"  # in place of an ETag: write only if there is no such object
+WHATEVER: Final = "whatever"  # in place of an ETag: write in any case. Only for an object that proves nothing
 
 
 class Hint(enum.Enum):
@@ -83,7 +84,7 @@ class Bucket(Protocol):
         """Read the object, or up to `length` bytes of it from `start`."""
 
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
-        """Write if the object's ETag is `replaces`, or with `CREATE` if there is none. No write is unconditional."""
+        """Write if the object's ETag is `replaces`, or with `CREATE` if there is none."""
 
     async def list(self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None) -> Page | Unknown:
         """One page of the keys that start with `prefix` and sort after the key `after`."""

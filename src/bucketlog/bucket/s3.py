@@ -16,7 +16,7 @@ from bucketlog.bucket import replies
 from bucketlog.bucket.credentials import Credentials, CredentialSource
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
-from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
 from bucketlog.bucket.settings import Settings, endpoint_variable, is_region, load_settings, parse_location
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
@@ -83,9 +83,9 @@ class S3Bucket:
         return await self._request("GET", key, {}, headers, b"", timeout_s, read)
 
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
-        if replaces != CREATE and not replies.ETAG.fullmatch(replaces):
+        if replaces not in (CREATE, WHATEVER) and not replies.ETAG.fullmatch(replaces):
             return Unknown(Hint.UNSENT, f"{replaces!r} is not an ETag")  # a server might skip such a condition
-        headers = {"if-none-match" if replaces == CREATE else "if-match": replaces}
+        headers = {} if replaces == WHATEVER else {"if-none-match" if replaces == CREATE else "if-match": replaces}
         return await self._request("PUT", key, {}, headers, body, timeout_s, replies.read_put)
 
     async def delete(self, keys: Sequence[str], *, timeout_s: float) -> Deleted | Unknown:

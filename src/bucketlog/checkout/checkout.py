@@ -24,6 +24,7 @@ from bucketlog.replica.restore import restore, view_at
 from bucketlog.tasks import Progress, retrieve_failure, stop
 from bucketlog.writer.commit import CLOSED, Committer
 from bucketlog.writer.doubts import Doubts
+from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.pending import Fence
 from bucketlog.writer.writer import Writer
 
@@ -47,6 +48,7 @@ class Health(NamedTuple):
     is_damaged: bool
     error: Error | None  # why the last poll could not be applied, if waiting will not help
     is_combining: bool
+    has_role: bool  # of the combiner, even if it only stands by
     swapped_round: int  # the last round that it made
     sealed_key: str | None  # the last segment that it uploaded
 
@@ -70,7 +72,7 @@ class Checkout:
         follower.interval_s = poll_interval_s
         self._writer = Writer(client, local, replica)
         self._access = _WriteAccess(folder, client)
-        self._committer = Committer(client, replica, self._writer, Doubts(folder))
+        self._committer = Committer(client, local, replica, self._writer, Doubts(folder))
         self._is_following = False
         self._is_closed = False
         self._background: dict[asyncio.Task[None], None] = {}
@@ -78,6 +80,7 @@ class Checkout:
 
         # Following the log.
         self.changed, self.poll, self.rounds = replica.changed, replica.poll, replica.rounds
+        self.changes_in = replica.changes_in
         self.watching, self.wake, self.note_read = follower.watching, follower.wake, follower.note_read
         # What this machine holds, with no claim that it is current.
         self.status, self.view = local.status, local.view
@@ -90,7 +93,6 @@ class Checkout:
         # Writing.
         self.require_write_access = self._access.require
         self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
-        self.tracking = self._committer.tracking
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
         self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
@@ -101,7 +103,7 @@ class Checkout:
         """Makes no request. Safe from any thread."""
         replica, follower, writer = self._replica, self._follower, self._writer
         seen = replica.header, replica.head, replica.confirmed_at, replica.last_sent, replica.slowdown()
-        written = writer.is_combining, replica.swapped_round, writer.builder.sealer.last_key
+        written = writer.is_combining, writer.role.is_holder, replica.swapped_round, writer.builder.sealer.last_key
         return Health(*seen, follower.is_awake, replica.is_damaged, follower.error, *written)
 
     @property
@@ -114,7 +116,7 @@ class Checkout:
     def follow(self) -> None:
         """Keep up with the log until closed."""
         if not self._is_following and not self._committer.is_closed:
-            self._is_following = True
+            self._is_following = self._writer.is_staying = True
             self.in_background(self._follower.run())
             self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
 
@@ -210,13 +212,19 @@ class Checkout:
             logger.warning("%s. It will be repaired from the bucket.", error.problem)
         self._replica.is_damaged = True
 
-    async def commit(self, request: Request, fences: Sequence[Fence] = (), timeout_s: float | None = None) -> Decision:
+    async def commit(
+        self,
+        request: Request,
+        fences: Sequence[Fence] = (),
+        timeout_s: float | None = None,
+        large: LargeWrite | None = None,
+    ) -> Decision:
         """Save the request, or raise. When it returns, the local copy holds the write."""
         writes_under_way[write := object()] = fences
         try:
             if self._access.is_doubted:
                 await self._access.require()
-            return await self._committer.commit(request, fences, timeout_s or self.timeout_s)
+            return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
         except OutcomeUnknown:
             if self.client.was_denied:
                 self._access.doubt()

@@ -3,8 +3,10 @@
 Tickets are records, served in the order of their versions. They are only advice: preconditions decide.
 """
 
+import math
 from contextlib import suppress
 
+import msgspec
 from xxhash import xxh3_64_digest
 
 from bucketlog.checkout.checkout import Checkout
@@ -13,6 +15,7 @@ from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
 from bucketlog.writer.doubts import as_errand
+from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
 _TICKETS = SYSTEM + b"turns/"
 _LONGEST_TURN_S = 3.0  # then whoever is next removes the tickets ahead, since their holders may be dead
@@ -35,18 +38,19 @@ class Turn:
         self._checkout = checkout
         self._queue = _queue_of(key)
         self.ticket = self._queue + checkout.env.random.randbytes(8).hex().encode()
+        self._records = {self.ticket: None}  # to delete when it ends
 
-    async def take(self) -> None:
-        """Join the queue, and return at the front of it."""
+    async def take(self, give_up_at: float = math.inf) -> bool:
+        """Join the queue, and return at the front of it. False if the time ran out first."""
         checkout, env = self._checkout, self._checkout.env
         with as_errand():
             await checkout.commit(Request(Writes([self.ticket], [b"null"])))
         first, first_since = b"", env.now()
-        while True:
+        while env.now() < give_up_at:
             tickets = await checkout.read(self._tickets, None)
             place = tickets.index(self.ticket) if self.ticket in tickets else 0
             if place == 0:
-                return
+                return True
             if tickets[0] != first:
                 first, first_since = tickets[0], env.now()
             if env.now() - first_since > _LONGEST_TURN_S + (place - 1) * _POLL_S:
@@ -55,15 +59,24 @@ class Turn:
             else:
                 await checkout.changed.wait(min(1.0, _POLL_S * place))
                 await checkout.sync()
+        return False
+
+    async def claim_right_of_way(self, request: Request, key: bytes, seconds: float) -> None:
+        """Plain writes take no turn, so have them held back from the key, or the range that starts there."""
+        end = max((check.end for check in request.ranges if check.start == key), default=key + b"\0")
+        claim = Claimed(key, end, self._checkout.client.fine_time() + min(seconds, LONGEST_CLAIM_S))
+        self._records[claim.key] = None
+        with as_errand():
+            await self._checkout.commit(Request(Writes([claim.key], [msgspec.json.encode(claim)])))
 
     def ended_by(self, request: Request) -> Request:
-        request.writes.keys.append(self.ticket)
-        request.writes.values.append(None)
+        request.writes.keys += self._records
+        request.writes.values += self._records.values()
         return request
 
     async def leave(self) -> None:
         with suppress(Error):
-            await self._remove([self.ticket], timeout_s=_LONGEST_TURN_S)
+            await self._remove(list(self._records), timeout_s=_LONGEST_TURN_S)
 
     async def _remove(self, tickets: list[bytes], timeout_s: float | None = None) -> None:
         with as_errand():

@@ -11,9 +11,9 @@ from bucketlog.protocol.json_text import RepeatedField, decode_input, encode_inp
 from bucketlog.protocol.json_text import decode_value as decode_value
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_NUMBER_BYTES, SYSTEM, Writes, prefix_end
+from bucketlog.protocol.records import MAX_VALUE_BYTES as MAX_VALUE_BYTES
 
 MAX_KEY_BYTES: Final = 4096
-MAX_VALUE_BYTES: Final = 4 << 20
 MAX_NESTING: Final = 200
 MAX_COMMIT_RECORDS: Final = 1_000_000
 MAX_COMMIT_BYTES: Final = 128 << 20
@@ -98,12 +98,19 @@ def build_request(
     expect: Mapping[str, int] | None = None,
     add: Mapping[str, float | Decimal] | None = None,
     message: str = "",
+    *,
+    patch: Mapping[str, object] | None = None,
+    at_least: Mapping[str, float | Decimal] | None = None,
+    at_most: Mapping[str, float | Decimal] | None = None,
+    delete_prefix: Iterable[str] | None = None,
 ) -> Request:
     put, expect, add = _mapping(put, "put"), _mapping(expect, "expect"), _mapping(add, "add")
-    if isinstance(delete, str | bytes | Mapping) or not isinstance(delete, Iterable | None):
-        raise InvalidInput("`delete` must be a list of keys.")
-    deleted = list(dict.fromkeys(map(encode_key, delete or ())))
-    require_commit_size(len(put) + len(deleted) + len(add) + len(expect), 0)
+    patch, at_least, at_most = _mapping(patch, "patch"), _mapping(at_least, "at_least"), _mapping(at_most, "at_most")
+    deleted = list(dict.fromkeys(map(encode_key, _list(delete, "delete", "keys"))))
+    prefixes = sorted({encode_text(prefix, "prefix") for prefix in _list(delete_prefix, "delete_prefix", "prefixes")})
+    if b"" in prefixes:  # more often an unset variable than a wish
+        raise InvalidInput("An empty prefix would delete every record. To mean that, use `bucketlog rewind --to 0`.")
+    require_commit_size(sum(map(len, (put, deleted, add, expect, patch, at_least, at_most, prefixes))), 0)
     writes, size = Writes(), sum(map(len, deleted))
     for key, value in put.items():
         writes.keys.append(encoded_key := encode_key(key))
@@ -112,12 +119,13 @@ def build_request(
             break
     writes.keys += deleted
     writes.values += [None] * len(deleted)
-    adds = [(encode_key(key), encode_amount(key, amount)) for key, amount in add.items()]
-    if adds or (put and deleted):
-        _require_distinct(writes.keys + [key for key, _ in adds])
+    adds, patches = _amounts(add), [(encode_key(key), encode_value(fields, key)) for key, fields in patch.items()]
+    if adds or patches or (put and deleted):
+        _require_distinct(writes.keys + [key for key, _ in adds + patches])
     require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
-    request = Request(writes, expect=expectations, adds=adds, message=message)
+    request = Request(writes, expect=expectations, adds=adds, message=message, patches=patches, prefixes=prefixes)
+    request.at_least, request.at_most = _amounts(at_least), _amounts(at_most)
     require_commit_size(0, request.size())
     return request
 
@@ -128,7 +136,7 @@ def parse_transaction(text: str | bytes, what: str = "The transaction") -> dict[
 
 
 def require_transaction(document: object) -> dict[str, Any]:
-    fields = "expect", "put", "delete", "add", "submit", "message"
+    fields = "expect", "put", "delete", "delete_prefix", "add", "patch", "at_least", "at_most", "submit", "message"
     if not isinstance(document, dict):
         raise InvalidInput(f"A transaction is a JSON object with any of: {', '.join(fields)}.")
     for name in document:
@@ -171,9 +179,19 @@ def _mapping(argument: object, name: str) -> Mapping[str, Any]:
     return argument or {}
 
 
+def _list(argument: object, name: str, of: str) -> Iterable[Any]:
+    if isinstance(argument, str | bytes | Mapping) or not isinstance(argument, Iterable | None):
+        raise InvalidInput(f"`{name}` must be a list of {of}.")
+    return argument or ()
+
+
+def _amounts(by_key: Mapping[str, object]) -> list[tuple[bytes, bytes]]:
+    return [(encode_key(key), encode_amount(key, amount)) for key, amount in by_key.items()]
+
+
 def encode_amount(key: str, amount: object) -> bytes:
     if not (is_number(amount) or isinstance(amount, Decimal)):
-        raise InvalidInput(f"Only a number can be added to {key!r}, not {type(amount).__name__}.")
+        raise InvalidInput(f"Only a number can be added to {key!r}, or bound it, not {type(amount).__name__}.")
     return encode_value(amount, key)
 
 
@@ -181,7 +199,7 @@ def _require_distinct(keys: list[bytes]) -> None:
     seen: set[bytes] = set()
     for key in keys:
         if key in seen:
-            raise InvalidInput(f"{key.decode()!r} is in more than one of put, delete and add. Give it once.")
+            raise InvalidInput(f"{key.decode()!r} is in more than one of put, delete, add and patch. Give it once.")
         seen.add(key)
 
 

@@ -8,6 +8,7 @@ import enum
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
 from hashlib import sha256
 from itertools import repeat
 from typing import Final
@@ -59,6 +60,8 @@ class Decision(Struct, frozen=True):
     lineage: bytes
     round: int
     key: bytes | None = None
+    totals: dict[bytes, bytes] = {}  # what its adds came to, as JSON
+    deleted: int = 0  # records under its prefixes
 
 
 class _Body(Struct, array_like=True):
@@ -184,6 +187,18 @@ class Frame(Struct, frozen=True, gc=False):
                 merged.extend(writes.keys, writes.values, repeat(commit, len(writes.keys)))
         merged.extend(inline.keys[done:], inline.values[done:], inline.versions[done:])
         return merged
+
+
+@lru_cache(maxsize=1)  # one process may have a thousand commits in the round
+def _inline_changes(frame: Frame) -> Changes:
+    return frame._body().changes
+
+
+def inline_writes(frame: Frame, commit: int) -> dict[bytes, bytes | None]:
+    """What that commit wrote, apart from its attachment."""
+    changes = _inline_changes(frame)
+    span = slice(bisect_left(changes.versions, commit), bisect_left(changes.versions, commit + 1))
+    return dict(zip(changes.keys[span], changes.values[span], strict=True))
 
 
 class Draft(Struct):

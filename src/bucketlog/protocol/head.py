@@ -19,8 +19,16 @@ from bucketlog.tuning import Tuning
 class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     """Tells writers how to reach the log. Safety never depends on it."""
 
-    combiner: bytes = b""  # the process that is landing the inbox's proposals
-    crowd: int = 0  # how many writers it has heard from lately
+    combiner: bytes = b""  # the process that is to make the next round, while all others post
+    crowd: int = 0  # how many writers have been heard from lately
+    holder: bytes = b""  # the process that has the combiner's role, and answers the bell even while none is named
+    distance_ms: int = 0  # the holder's, from the bucket
+    turn_ms: int = 0  # how long a named process that is not the holder may take over its one round
+
+    @property
+    def is_first_release(self) -> bool:
+        """A combiner of release 0.1.0 hears no bell, grants no turn, and passes over `Post.newer`."""
+        return bool(self.combiner) and not self.holder
 
 
 class HeadHeader(Struct, frozen=True, array_like=True, gc=False):

@@ -20,6 +20,7 @@ _MAX_RECODED_BYTES = 8 << 20  # msgspec's encoder crashes the process if it runs
 
 _to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
 _decode_roughly = msgspec.json.Decoder().decode
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class RepeatedField(ValueError):
@@ -66,6 +67,19 @@ def encode_input(value: object) -> bytes:
         if _decode_roughly(encoded) == value:
             return encoded
     return _written_out(value).encode()
+
+
+def merge_patch(target: bytes, patch: bytes) -> bytes:
+    """RFC 7386. Fields that the patch leaves alone keep their bytes, and so every digit."""
+    if not patch.startswith(b"{"):
+        return patch
+    fields = _decode_fields(target) if target.lstrip().startswith(b"{") else {}
+    for name, change in _decode_fields(patch).items():
+        if (text := bytes(change)) == b"null":
+            fields.pop(name, None)
+        else:
+            fields[name] = msgspec.Raw(merge_patch(bytes(fields.get(name, b"null")), text))
+    return encode_decoded(fields)
 
 
 def _written_out(value: object) -> str:

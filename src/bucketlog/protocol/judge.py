@@ -1,15 +1,16 @@
 """Turns proposals into one round, judging each at its own place in the order."""
 
-from collections.abc import Iterable, Mapping
-from itertools import repeat
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import islice, repeat
 
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.numbers import add_numbers
+from bucketlog.protocol.json_text import merge_patch
+from bucketlog.protocol.numbers import add_numbers, compare_numbers
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, window_of
-from bucketlog.protocol.records import Entry, State, Writes, digest_bytes, record_hash
+from bucketlog.protocol.records import MAX_VALUE_BYTES, Entry, State, Writes, digest_bytes, prefix_end, record_hash
 
 Refusal = tuple[Verdict, bytes | None]
 
@@ -40,6 +41,13 @@ class RecentRounds:
         while len(self._rounds) > keep_rounds + 1:
             self._decided.difference_update(self._rounds.pop(next(iter(self._rounds)))[1])
 
+    @property
+    def first_round(self) -> int:
+        return next(iter(self._rounds))
+
+    def leads_to(self, frame: Frame) -> bool:
+        return frame.round == self.last_round + 1 and frame.previous == self._rounds[self.last_round][0]
+
     def has_decided(self, id: bytes) -> bool:
         return id in self._decided
 
@@ -49,12 +57,44 @@ class RecentRounds:
         return seen is not None and seen[0] == proposal.seen_chain and proposal.id not in self._decided
 
 
+def derive(
+    request: Request, before: Callable[[bytes], bytes | None], written: Mapping[bytes, bytes | None]
+) -> tuple[dict[bytes, bytes | None], list[Refusal]]:
+    """What its adds and patches come to, and every key at which they or its bounds fail.
+
+    `before` gives a value as it was before the request, and `written` its puts and deletes.
+    """
+    derived: dict[bytes, bytes | None] = {}
+    failures: list[Refusal] = []
+    prefixes = tuple(request.prefixes)
+
+    def old(key: bytes) -> bytes | None:
+        return None if key.startswith(prefixes) else before(key)
+
+    for key, amount in request.adds:
+        derived[key] = add_numbers(old(key) or b"0", amount)
+        if derived[key] is None:
+            failures.append((Verdict.NOT_A_NUMBER, key))
+    for key, patch in request.patches:
+        derived[key] = patched = merge_patch(old(key) or b"null", patch)
+        if len(patched) > MAX_VALUE_BYTES:
+            failures.append((Verdict.CONFLICT, key))
+    after = {**written, **derived} if request.at_least or request.at_most else {}
+    for wrong_side, bounds in (-1, request.at_least), (1, request.at_most):
+        for key, bound in bounds:
+            side = compare_numbers((after[key] if key in after else old(key)) or b"0", bound)
+            if side is None or side == wrong_side:
+                failures.append((Verdict.CONFLICT if side else Verdict.NOT_A_NUMBER, key))
+    return derived, failures
+
+
 class Judge:
     """`state` must be the records at exactly `position`, the position of the head that will be replaced."""
 
-    def __init__(self, state: State, position: Position) -> None:
+    def __init__(self, state: State, position: Position, most_prefixed: int = 10_000) -> None:
         self._state = state
         self._position = position
+        self._most_prefixed = most_prefixed
         self._written: dict[bytes, Entry | None] = {}
         self._digest = int.from_bytes(position.digest)
 
@@ -68,7 +108,7 @@ class Judge:
         if request.last_round is not None and self._position.round >= request.last_round:
             return Verdict.TOO_LATE, None
         for check in request.ranges:
-            if not self._is_unchanged(check):
+            if not self.is_unchanged(check):
                 return Verdict.CONFLICT, check.start
         return None
 
@@ -100,21 +140,32 @@ class Judge:
 
     def _commit(self, draft: Draft, proposal: Proposal, request: Request, attached: Mapping[str, Writes]) -> None:
         keys, values = list(request.writes.keys), list(request.writes.values)
-        for key, amount in request.adds:
-            entry = self._get(key)
-            total = add_numbers(entry[0] if entry else b"0", amount)
-            if total is None:
-                draft.decide(proposal.id, Verdict.NOT_A_NUMBER, Note(key=key))
+        uploaded = attached[request.attachment] if request.attachment else Writes()
+        if request.derives_changes():
+            written = dict(zip(uploaded.keys + keys, uploaded.values + values, strict=True))
+            derived, failures = derive(request, self._value, written)
+            doomed = list(islice(self._keys_under(request.prefixes), self._most_prefixed + 1))
+            if len(doomed) > self._most_prefixed:  # others would wait: its writer will judge it ahead
+                failures.insert(0, (Verdict.TOO_LATE, None))
+            if failures:
+                draft.decide(proposal.id, failures[0][0], Note(key=failures[0][1]))
                 return
-            keys.append(key)
-            values.append(total)
+            derived = {key: None for key in doomed if key not in written} | derived
+            keys += derived
+            values += derived.values()
         draft.decide(proposal.id, Verdict.COMMITTED, Note(proposal.author, request.message, request.attachment))
-        if request.attachment:
-            writes = attached[request.attachment]
-            self._apply(writes.keys, writes.values, draft.commit)
-            draft.attached_changes += len(writes.keys)
-        self._apply(keys, values, draft.commit)
+        self._apply(uploaded.keys + keys, uploaded.values + values, draft.commit)
+        draft.attached_changes += len(uploaded.keys)
         draft.changes.extend(keys, values, repeat(draft.commit, len(keys)))
+
+    def _keys_under(self, prefixes: list[bytes]) -> Iterator[bytes]:
+        for prefix in prefixes:
+            yield from (key for key, _, _ in self._state.scan(prefix, prefix_end(prefix)) if key not in self._written)
+            yield from (key for key, entry in self._written.items() if entry and key.startswith(prefix))
+
+    def _value(self, key: bytes) -> bytes | None:
+        entry = self._get(key)
+        return entry[0] if entry else None
 
     def _apply(self, keys: list[bytes], values: list[bytes | None], commit: int) -> None:
         for key, value in zip(keys, values, strict=True):
@@ -136,7 +187,7 @@ class Judge:
                 return key
         return None
 
-    def _is_unchanged(self, check: RangeCheck) -> bool:
+    def is_unchanged(self, check: RangeCheck) -> bool:
         if any(entry and check.start <= key < check.end for key, entry in self._written.items()):
             return False
         count = 0

@@ -10,6 +10,7 @@ HEAD: Final = "head"
 LINEAGES: Final = "lineages/"
 TRAIL: Final = LINEAGES + "trail"  # where every writer's policy lets it write
 INBOX: Final = "inbox/"
+BELL: Final = INBOX + "bell"
 HEARTBEATS: Final = "leases/"
 PROBES: Final = "probe/"
 SPOT_CHECK: Final = PROBES + "join"  # anyone may write it, to see how the bucket answers

@@ -94,13 +94,26 @@ def add_numbers(value: bytes, amount: bytes) -> bytes | None:
     """The exact sum as JSON, or None unless both are numbers and the sum can be stored."""
     try:
         left, right = decode_exactly(value), decode_exactly(amount)
-        if not isinstance(left, int | float) or not isinstance(right, int | float) or bool in (type(left), type(right)):
+        if not (_is_number(left) and _is_number(right)):
             return None
         total = left + right if type(left) is type(right) is int else _sum(_decimal(left), _decimal(right))
         text = repr(total).encode()
     except (ValueError, ArithmeticError):
         return None
     return text if len(text) <= MAX_NUMBER_BYTES and abs(total) != math.inf else None
+
+
+def compare_numbers(value: bytes, bound: bytes) -> int | None:
+    """The sign of the exact difference, or None unless both are numbers."""
+    try:
+        left, right = decode_exactly(value), decode_exactly(bound)
+    except (ValueError, ArithmeticError):
+        return None
+    return int(_decimal(left).compare(_decimal(right))) if _is_number(left) and _is_number(right) else None
+
+
+def _is_number(value: object) -> bool:
+    return isinstance(value, int | float) and not isinstance(value, bool)
 
 
 def _decimal(number: float | Decimal) -> Decimal:

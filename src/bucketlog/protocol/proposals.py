@@ -1,5 +1,7 @@
 """What a writer asks of the log, and the id under which it is decided at most once."""
 
+from collections.abc import Iterable
+from itertools import chain
 from random import Random
 
 from msgspec import Struct, field
@@ -34,13 +36,29 @@ class Request(Struct, array_like=True):
     last_round: int | None = None  # refused in any later round
     edit: Edit | None = None  # changes the index instead of any record
     attachment: str = ""  # set by the writer, in place of large `writes`
+    patches: list[tuple[bytes, bytes]] = []  # a key that is not in `writes` or `adds`, and a JSON Merge Patch
+    at_least: list[tuple[bytes, bytes]] = []  # a key, and a JSON number that bounds its value after the changes
+    at_most: list[tuple[bytes, bytes]] = []
+    prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
 
     def size(self) -> int:
-        added = sum(len(key) + len(amount) for key, amount in self.adds)
-        return self.writes.size() + added + sum(len(key) for key, _ in self.expect)
+        derived = sum(len(key) + len(operand) for key, operand in self._operations())
+        return self.writes.size() + derived + sum(len(key) for key, _ in self.expect) + sum(map(len, self.prefixes))
+
+    def key_count(self) -> int:
+        """How many records judging it reads, apart from its attachment's and those under its prefixes."""
+        listed = self.writes.keys, self.expect, self.adds, self.patches, self.at_least, self.at_most, self.ranges
+        return sum(len(each) for each in listed) + sum(check.count for check in self.ranges)
 
     def has_preconditions(self) -> bool:
         return bool(self.expect or self.fences or self.ranges)
+
+    def derives_changes(self) -> bool:
+        """Whether its effect depends on the records at its place in the order."""
+        return bool(self.adds or self.patches or self.at_least or self.at_most or self.prefixes)
+
+    def _operations(self) -> Iterable[tuple[bytes, bytes]]:
+        return chain(self.adds, self.patches, self.at_least, self.at_most)
 
 
 class Proposal(Struct, array_like=True):
@@ -61,7 +79,16 @@ class Post(Struct, array_like=True):
 
     writer: bytes
     expires: float  # by the bucket's clock
-    proposals: list[Proposal]
+    proposals: list[Proposal] = []
+    # Release 0.1.0 would ignore a patch or a bound and save the rest, and it rounds sums. It never looks here.
+    newer: list[Proposal] = []
+    turn: Proposal | None = None  # asks for a round of its own, for the write with this id
+    turn_ms: int = 0  # how long that round may take
+    distance_ms: int = 0  # of its writer from the bucket
+    key: str = ""  # in the bell: the post that this copies, or only names if that is large
+
+    def all_proposals(self) -> list[Proposal]:
+        return self.proposals + self.newer
 
     def encode(self, at: Position) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self))
@@ -69,7 +96,7 @@ class Post(Struct, array_like=True):
 
 def decode_post(store_id: bytes, data: bytes) -> Post:
     post = unpack(unwrap(Kind.POST, store_id, data), Post)
-    if not post.proposals:
+    if not (post.proposals or post.newer or post.turn or post.key):
         raise Corrupt("a post holds no proposal")
     return post
 

@@ -10,6 +10,7 @@ from xxhash import xxh3_128_intdigest
 SYSTEM: Final = b"\xff"
 END: Final = b"\xff\xff"  # above every key
 DIGEST_MODULUS: Final = 1 << 128
+MAX_VALUE_BYTES: Final = 4 << 20
 MAX_NUMBER_BYTES: Final = 4300  # msgspec reads no longer integer, and counts its sign
 
 Entry = tuple[bytes, int]  # value, version

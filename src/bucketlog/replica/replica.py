@@ -16,9 +16,10 @@ from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.head_read import Finding, HeadRead, Step
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import Changes
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.poll_pace import GLANCE_BYTES, PollPace
-from bucketlog.replica.rounds import read_rounds
+from bucketlog.replica.rounds import read_attachments, read_rounds
 from bucketlog.tasks import Signal, retrieve_failure, stop
 
 HEAD_TIMEOUT_S = 2.0
@@ -139,6 +140,14 @@ class Replica:
                 return
             except Missing:
                 await retry.pause()
+
+    async def changes_in(self, frame: Frame) -> Changes:
+        """With those of its attachments, from the bucket if they are not held."""
+        try:
+            held = self._local.attachments([frame])
+        except Corrupt:
+            self.is_damaged, held = True, None
+        return frame.changes(await read_attachments(self._client, self.store_id, [frame]) if held is None else held)
 
     async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
         async with aclosing(self.rounds(after, through)) as batches:

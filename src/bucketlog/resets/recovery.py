@@ -21,7 +21,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.resets.reset import Replacement, reset_frame
+from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import Salvage, intact_index
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
@@ -74,7 +74,8 @@ async def recover(checkout: Checkout, message: str, dry_run: bool, fences: Seque
     uploaded = await Uploader(checkout.client).upload(records.parts, start, start, 0, [])
     draft = Draft(start.lineage, start.commit, records.digest(commit), carried=records.carried())
     id, note = new_id(start.round, 1, env.random), Note(env.author(), message)
-    frame = reset_frame(start, draft, id, note, uploaded, checkout.client.time())
+    decide_reset(draft, id, note, uploaded)
+    frame = draft.frame(start, checkout.client.time())
 
     def head_over(found: _Found) -> Head:
         started = Lineage(start.lineage, held, "recover", commit, held.commit, _disputed_rounds(checkout, found, held))

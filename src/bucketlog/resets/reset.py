@@ -1,34 +1,32 @@
 """Commits "the records are now this snapshot", as imports and rewinds do, while others go on writing.
 
 The parts are built from the records at one position. What others change after it is carried in the reset's round,
-so only the swap itself has to win a race.
+so that round is as quick as any other.
 """
 
 import threading
 from collections.abc import Sequence
-from contextlib import aclosing
+from contextlib import suppress
 from copy import copy
 from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Retry, logger
-from bucketlog.bucket.interface import Hint, Stored
-from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, Unavailable
-from bucketlog.history.reading import changes_in
+from bucketlog.bucket.client import logger
+from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, naming_writes
+from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.fold import fold
 from bucketlog.local.merge import newest_by_key, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.view import Tables
-from bucketlog.protocol.frames import Decision, Draft, Frame, Note, Verdict
-from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import Lineage, SnapshotRef
+from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
+from bucketlog.protocol.index import Index, Lineage, SnapshotRef
+from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import new_id
+from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import (
     SYSTEM,
     Changes,
@@ -37,21 +35,14 @@ from bucketlog.protocol.records import (
     Writes,
     digest_bytes,
     record_hash,
-    show_key,
-    version_of,
 )
-from bucketlog.protocol.write_state import WriteState
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.tasks import Progress
 
 _REFOLDS = 2
 _MOST_CARRIED_BYTES = 64 << 20
-_RACING_TIMEOUTS = 10  # losing races is no outage, and the upload was costly
-
-
-class Overtaken(Unavailable):
-    """The parts can no longer be brought up to date, and must be built again."""
+_CARRIED_IN_THREAD = 1000
 
 
 class Dependents(Protocol):
@@ -122,143 +113,91 @@ class Replacement:
             raise Corrupt("The new snapshot's records do not add up to its digest, so nothing was written.")
 
 
-def reset_frame(after: Position, draft: Draft, id: bytes, note: Note, uploaded: Uploaded, time: float) -> Frame:
+def decide_reset(draft: Draft, id: bytes, note: Note, uploaded: Uploaded) -> None:
     """The note names the manifest, so that a recovery can pass this round without `head`."""
     draft.decide(id, Verdict.COMMITTED, replace(note, key=uploaded.key.encode()))
-    return draft.frame(after, time)
 
 
-class Reset:
+class _Stale(Unavailable):
+    """The upload must be made again before the reset can land."""
+
+
+class Reset(LargeWrite):
     def __init__(
         self,
         checkout: Checkout,
+        records: Replacement,
         message: str,
-        fences: Sequence[Fence],
-        progress: Progress | None,
+        progress: Progress | None = None,
         uploaded_keys: dict[bytes, str] | None = None,
     ) -> None:
+        super().__init__(records.at)
         self._checkout = checkout
         self._env = checkout.env
-        self._note = Note(checkout.env.author(), message)
-        self._fences = fences
+        self._records = records
+        self._message = message
         self._uploader = Uploader(checkout.client, progress, uploaded_keys)
-        self._write = WriteState()
+        self._uploaded: Uploaded | None = None
 
-    async def commit(self, records: Replacement, lenders: Sequence[SnapshotRef] = ()) -> Decision:
+    async def commit(self, fences: Sequence[Fence], lenders: Sequence[SnapshotRef] = ()) -> Decision:
         """Saved once, or it raises. `lenders` are older snapshots that may hold some of the parts."""
-        checkout, write = self._checkout, self._write
-        await checkout.settle_doubts()
-        with checkout.tracking(write):
-            try:
-                decision = await self._land(records, lenders)
-            except Error as error:
-                decision = await self._withdraw(error)
+        checkout = self._checkout
+        with naming_writes():
+            while True:
+                await self._upload(lenders)
+                with suppress(_Stale):
+                    decision = await checkout.commit(Request(lineage=self.at.lineage), fences, large=self)
+                    break
             try:
                 await checkout.sync()  # while the parts are still here to be adopted
             except Error as error:
                 logger.warning("commit %d is saved, but this checkout has not reached it: %s", decision.commit, error)
         return decision
 
-    async def _withdraw(self, reason: Error) -> Decision:
-        """The decision, if a swap that was already sent has saved it after all."""
-        write = self._write
-        write.withdraw(reason)
-        if write.may_land:
-            try:
-                write.decide(await self._checkout.outcome(write.id))
-            except Error as error:  # a full disk, say, which alone would pass for "nothing was written"
-                write.give_up(error)
-        if write.decision and write.decision.verdict is Verdict.COMMITTED:
-            return write.decision
-        raise write.error or reason
-
-    async def _land(self, records: Replacement, lenders: Sequence[SnapshotRef]) -> Decision:
-        checkout, uploaded, refolds, retry = self._checkout, None, 0, Retry(self._env)
-        raced_until = failed_until = 0.0
+    async def _upload(self, lenders: Sequence[SnapshotRef]) -> None:
+        checkout, records, refolds = self._checkout, self._records, 0
         while True:
-            head, etag = await checkout.head(), checkout._replica.etag
-            if decision := await checkout.while_progressing(self._advance(records, head.position)):
-                return decision
+            head = await checkout.head()
+            await checkout.while_progressing(self.advance(checkout, head.position))
             if records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS:
                 await in_thread(checkout, partial(records.fold_carried, checkout))
-                uploaded, refolds = None, refolds + 1
+                self._uploaded, refolds = None, refolds + 1
             elif records.carried_bytes > _MOST_CARRIED_BYTES:
                 raise Unavailable("Others are writing faster than a snapshot can be built. Nothing was written.")
-            elif uploaded is None or not uploaded.is_safe_from_collection(head.index):
+            elif self._uploaded is None or not self._uploaded.is_safe_from_collection(head.index):
                 listed = [lender for lender in lenders if lender in head.index.snapshots[:-1]]
                 offers = [*listed, head.index.snapshots[-1]]
-                uploaded = await self._uploader.upload(records.parts, records.at, records.at, head.index.floor, offers)
-                failed_until = self._env.now() + checkout.timeout_s
-                raced_until = self._env.now() + checkout.timeout_s * _RACING_TIMEOUTS
-            elif checkout.health.head is head and checkout.view().position == head.position:
-                self._check_fences()
-                proposed = self._next_head(head, records, uploaded)
-                undo = self._write.note_sent(proposed.position.round)
-                reply = await checkout._replica.swap(proposed, etag, {})
-                if isinstance(reply, Stored):
-                    frame = proposed.frames[-1]
-                    decision = Decision(self._write.id, Verdict.COMMITTED, frame.commit, frame.lineage, frame.round)
-                    self._write.decide(decision)
-                    return decision
-                if reply.hint is Hint.UNSENT:
-                    undo()
-                if reply.hint is Hint.RACED:
-                    failed_until = self._env.now() + checkout.timeout_s
-                    retry.reset()
-                else:
-                    await retry.pause()
-                if self._env.now() >= min(failed_until, raced_until):
-                    raise checkout.client.nothing_written("replace head")
+                self._uploaded = await self._uploader.upload(records.parts, self.at, self.at, head.index.floor, offers)
+            else:
+                return
 
-    async def _advance(self, records: Replacement, to: Position) -> Decision | None:
-        """Carry the rounds up to there. If one of them is ours, an earlier swap landed."""
-        checkout = self._checkout
-        try:
-            async with aclosing(checkout.rounds(records.at.round, to.round)) as batches:
-                async for frames in batches:
-                    if frames[0].previous != records.at.chain:
-                        raise HistoryGone
-                    changes = Changes()
-                    for frame in frames:
-                        self._write.read(frame)
-                        if decision := self._write.decision:
-                            if decision.verdict is Verdict.COMMITTED:
-                                return decision
-                            raise Unavailable("The write was cancelled, so nothing was written.")
-                        if frame.is_reset:
-                            raise Overtaken("Another import or rewind came first, so nothing was written. Try again.")
-                        more = await changes_in(checkout, frame)
-                        changes.extend(more.keys, more.values, more.versions)
-                    if len(changes.keys) > 1000:
-                        await self._env.offload(partial(records.carry, changes))
-                    else:
-                        records.carry(changes)
-                    records.at = frames[-1].position(checkout.store_id)
-        except HistoryGone:
-            raise Overtaken("The log was collected or recovered meanwhile. Nothing was written: try again.") from None
-        return None
+    async def carry(self, changes: Changes) -> None:
+        if len(changes.keys) > _CARRIED_IN_THREAD:
+            await self._env.offload(partial(self._records.carry, changes))
+        else:
+            self._records.carry(changes)
 
-    def _check_fences(self) -> None:
-        """The local copy is at the head that will be replaced."""
-        for fence in self._fences:
-            fence.check()
-            if version_of(self._checkout.view(), fence.key) != fence.generation:
-                raise LeaseLost(f"The grant of {show_key(fence.key)!r} has closed, so nothing was written.")
-
-    def _next_head(self, head: Head, records: Replacement, uploaded: Uploaded) -> Head:
-        at, index = head.position, head.index
-        self._write.prepare(at, partial(new_id, at.round, self._env.tuning.window_rounds, self._env.random))
+    def draft(self, proposal: Proposal, view: LocalView, recent: RecentRounds, index: Index) -> tuple[Draft, Index]:
+        at, records, uploaded = self.at, self._records, self._uploaded
+        if proposal.request is None or Judge(view, at).refusal(proposal.request):
+            return Judge(view, at).build([proposal], recent, index, {})
+        if (
+            uploaded is None
+            or not uploaded.is_safe_from_collection(index)
+            or records.carried_bytes > _MOST_CARRIED_BYTES
+        ):
+            raise _Stale
         lineage, commit = at.lineage, at.commit + 1
         if records.went_back_to is not None:
             lineage = self._env.random.randbytes(8)
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
         if records.dependents:
-            records = records.with_writes(records.dependents.endings(self._checkout.view()), commit)
+            records = records.with_writes(records.dependents.endings(view), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
-        frame = reset_frame(at, draft, self._write.id, self._note, uploaded, self._checkout.client.time())
-        index = replace(index, snapshots=[*index.snapshots, uploaded.edit(at, index, frame.time, commit).snapshot])
-        return head.then(frame, index, head.combining, self._env.tuning)
+        decide_reset(draft, proposal.id, Note(proposal.author, self._message), uploaded)
+        snapshot = uploaded.edit(at, index, self._checkout.client.time(), commit).snapshot
+        return draft, replace(index, snapshots=[*index.snapshots, snapshot])
 
 
 def _hash(key: bytes, value: bytes | None, version: int) -> int:

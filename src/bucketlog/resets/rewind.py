@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from contextlib import aclosing
 from functools import partial
 
-from bucketlog.checkout import Checkout, Fence, LocalView, read_rounds
+from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken, read_rounds
 from bucketlog.errors import Corrupt
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
@@ -17,7 +17,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
-from bucketlog.resets.reset import Dependents, Overtaken, Replacement, Reset
+from bucketlog.resets.reset import Dependents, Replacement, Reset
 from bucketlog.snapshots.folding import current, in_thread
 
 _TRIES = 4
@@ -39,7 +39,7 @@ async def rewind(
             if dependents:
                 await replanning(checkout, partial(_note_undone, checkout, dependents, to))
             records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
-            return await Reset(checkout, message, fences, None).commit(records, [lender])
+            return await Reset(checkout, records, message).commit(fences, [lender])
         except (Overtaken, Corrupt) as error:
             if isinstance(error, Corrupt):
                 checkout.note_damage(error)

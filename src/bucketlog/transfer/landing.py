@@ -7,14 +7,14 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken
 from bucketlog.errors import Conflict, Corrupt, DiskError
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
-from bucketlog.resets.reset import Overtaken, Replacement, Reset
+from bucketlog.resets.reset import Replacement, Reset
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.tasks import Progress, unreported
 from bucketlog.transfer.workspace import Workspace, name_of
@@ -60,7 +60,7 @@ class Landing:
                 records = None if builds else await self._env.offload(partial(self._recall_parts, view.position))
                 builds += 1
                 records = records or await self._build(view)
-                return await Reset(checkout, message, fences, self._note_progress, self._uploads.keys).commit(records)
+                return await Reset(checkout, records, message, self._note_progress, self._uploads.keys).commit(fences)
             except Corrupt as error:
                 checkout.note_damage(error)
                 if builds > 1:

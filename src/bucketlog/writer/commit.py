@@ -1,23 +1,27 @@
 """One write from start to finish: it ends saved, refused or unknown."""
 
 import asyncio
+import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Action, BucketClient, Denials
-from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials
+from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment
+from bucketlog.protocol.frames import Decision, Frame, Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import Writes, show_key
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.replica import Replica
-from bucketlog.tasks import retrieve_failure, stop
+from bucketlog.tasks import retrieve_failure, run_all, stop
 from bucketlog.writer.doubts import Doubts, as_errand, naming_writes
+from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, keys_under
 from bucketlog.writer.pending import Fence, Write
 from bucketlog.writer.writer import Writer
 
@@ -25,22 +29,31 @@ CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
+_MOST_UNDER_WAY = 2000
+_PREPARATIONS = 4
 
 
 class Committer:
     """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
 
-    def __init__(self, client: BucketClient, replica: Replica, writer: Writer, doubts: Doubts) -> None:
+    def __init__(
+        self, client: BucketClient, local: LocalCopy, replica: Replica, writer: Writer, doubts: Doubts
+    ) -> None:
         self._client = client
         self._env = client.env
+        self._local = local
         self._replica = replica
         self._writer = writer
         self._doubts = doubts
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
+        self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
+        self._decided_at = -math.inf
         self.is_closed = False
 
-    async def commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+    async def commit(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | None = None
+    ) -> Decision:
         """The decision if the request was accepted; otherwise it raises.
 
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
@@ -48,7 +61,7 @@ class Committer:
         while True:
             generations = [fence.generation for fence in fences]
             try:
-                return await self._commit(request, fences, timeout_s)
+                return await self._commit_in_line(request, fences, timeout_s, large)
             except (LeaseLost, Unavailable, OutcomeUnknown) as error:
                 if not any([await fence.goes_on_after(old) for fence, old in zip(fences, generations, strict=True)]):
                     raise
@@ -147,43 +160,92 @@ class Committer:
             return None  # the recovery kept nothing past its fork
         return await self._replica.find_decision(id, after, through)
 
-    async def _commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
-        for fence in fences:
-            fence.check()
-        began_at = self._env.now()
-        await self.settle_doubts(timeout_s)
-        timeout_s = max(timeout_s / 2, timeout_s - (self._env.now() - began_at))
-        if fences:
-            request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
-        if request.writes.size() < self._env.tuning.attachment_bytes:
-            decision = await self._decide(write := Write(request, fences, self._replica.last_sent), timeout_s)
-            if decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed:  # the reset may have come first
-                decision = await self._decide(Write(request, fences, self._replica.last_sent), timeout_s)
-        else:
-            decision = await self._decide_large(request, fences, timeout_s)
+    async def _commit_in_line(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | None
+    ) -> Decision:
+        """Waiting in line does not count against its time, for as long as those ahead are being decided."""
+        called_at = self._env.now()
+        async with self._places:
+            if self._env.now() - max(called_at, self._decided_at) > timeout_s / 2:
+                raise self._client.nothing_written()
+            for fence in fences:
+                fence.check()
+            began_at = self._env.now()
+            await self.settle_doubts(timeout_s)
+            timeout_s = max(timeout_s / 2, timeout_s - (self._env.now() - began_at))
+            if fences:
+                request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
+            if large:
+                decision = await self._decide(Write(request, fences, self._replica.last_sent, large), timeout_s)
+            else:
+                decision = await self._commit(request, fences, timeout_s)
         if decision.verdict > Verdict.EDITED:
             raise _refusal(decision)
         return decision
 
-    async def _decide_large(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
-        own_payloads = self._writer.builder.attachments.own
+    async def _commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+        tuning, preparations = self._env.tuning, 0
+        is_large = request.key_count() > tuning.large_keys
+        is_first = True
         while True:
             try:
-                async with asyncio.timeout(timeout_s):
-                    at = (await self._replica.whole_head()).position
-            except (TimeoutError, Unavailable):
-                raise self._client.nothing_written() from None
-            key = names.new_object("attachments", at, self._env.random)
-            data = encode_attachment(request.writes, at)
-            await self._client.create(key, data)
-            own_payloads[key] = attachment_payload(at.store_id, data)
-            try:
-                attached = replace(request, writes=Writes(), attachment=key)
-                decision = await self._decide(Write(attached, fences, self._replica.last_sent), timeout_s)
-            finally:
-                del own_payloads[key]
-            if decision.verdict is not Verdict.COLLECTED:
-                return decision
+                if is_large or request.writes.size() >= tuning.attachment_bytes:
+                    write = await self._prepare(request, fences, timeout_s, is_large)
+                else:
+                    write = Write(request, fences, self._replica.last_sent)
+                attachment, large = write.request.attachment if write.request else "", write.large
+                try:
+                    decision = await self._decide(write, timeout_s)
+                finally:
+                    self._writer.builder.preparations.own.pop(attachment, None)
+            except (Overtaken, Corrupt) as error:
+                if (preparations := preparations + 1) == _PREPARATIONS or isinstance(error, DamagedObject):
+                    raise
+                self._replica.is_damaged |= isinstance(error, Corrupt)
+                continue
+            if decision.verdict is Verdict.TOO_LATE and request.prefixes and not is_large:
+                is_large = True
+            elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
+                is_first = False  # the reset may have come before the call
+            elif decision.verdict is not Verdict.COLLECTED:
+                return _with_effects(decision, request, write.decided_in, large)
+
+    async def _prepare(self, request: Request, fences: Sequence[Fence], timeout_s: float, is_large: bool) -> Write:
+        """Upload its writes if they are many, and judge it ahead if it is large."""
+        env, writes, large = self._env, request.writes, None
+        at = await self._synced(timeout_s)
+        view = self._local.view()
+        request = replace(request, lineage=request.lineage or at.lineage)
+        doomed = await env.offload(partial(keys_under, request, view)) if is_large and request.prefixes else []
+        uploaded, payloads = Writes(), {}
+        if doomed or writes.size() >= env.tuning.attachment_bytes or len(writes.keys) > env.tuning.large_keys:
+            uploaded = Writes(writes.keys + doomed, writes.values + [None] * len(doomed))
+            request = replace(request, writes=Writes(), attachment=names.new_object("attachments", at, env.random))
+
+        async def upload() -> None:
+            if request.attachment:
+                data = await env.offload(partial(encode_attachment, uploaded, at))
+                await self._client.create(request.attachment, data)
+                payloads[request.attachment] = attachment_payload(at.store_id, data)
+
+        async def judge_ahead() -> None:
+            nonlocal large
+            if is_large:
+                large = await env.offload(partial(LargeCommit, request, uploaded, view, doomed))
+
+        await run_all([upload(), judge_ahead()])
+        if large:
+            large.payloads = payloads
+            await large.advance(self._replica, await self._synced(timeout_s))
+        self._writer.builder.preparations.own |= payloads
+        return Write(request, fences, self._replica.last_sent, large)
+
+    async def _synced(self, timeout_s: float) -> Position:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return (await self._replica.whole_head()).position
+        except (TimeoutError, Unavailable):
+            raise self._client.nothing_written() from None
 
     async def _decide(self, write: Write, timeout_s: float) -> Decision:
         """The last part of the time goes to withdrawing the write, which turns "unknown" into "not written"."""
@@ -216,6 +278,7 @@ class Committer:
         finally:
             for timer in timers:
                 timer.cancel()
+        self._decided_at = self._env.now()
         self._has_written |= decision.verdict <= Verdict.EDITED
         if decision.verdict is Verdict.CANCELLED and write.error:
             raise write.error
@@ -224,6 +287,16 @@ class Committer:
 
 class _NeverDecided(Error):
     pass
+
+
+def _with_effects(decision: Decision, request: Request, frame: Frame | None, large: LargeWrite | None) -> Decision:
+    """Only the round says what an add came to, and what lay under a prefix."""
+    if decision.verdict is not Verdict.COMMITTED or not (request.adds or request.prefixes) or not frame:
+        return decision
+    written, named = inline_writes(frame, decision.commit), set(request.writes.keys)
+    deleted = sum(value is None and key not in named for key, value in written.items())
+    deleted += large.deleted if isinstance(large, LargeCommit) else 0
+    return replace(decision, totals={key: written[key] for key, _ in request.adds}, deleted=deleted)
 
 
 def _refusal(decision: Decision) -> Error:
@@ -238,6 +311,6 @@ def _refusal(decision: Decision) -> Error:
         case Verdict.OLD_LINEAGE:
             return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
         case Verdict.NOT_A_NUMBER:
-            return Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
+            return Conflict(f"{key!r} does not hold a number to add to or bound, so nothing was written.", key)
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")

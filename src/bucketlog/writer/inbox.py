@@ -1,4 +1,4 @@
-"""The combiner's side of the inbox: lists the shards and fetches posts, while rounds are being swapped."""
+"""The combiner's side of the inbox: hears the bell, lists the shards and fetches posts, while rounds are swapped."""
 
 import asyncio
 import math
@@ -6,23 +6,27 @@ from collections import deque
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient, Retry
-from bucketlog.bucket.interface import Fetched, Listed, Unknown
+from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
+from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, decode_post
 from bucketlog.tasks import Signal, stop
-from bucketlog.writer.pacing import LOOKBACK_S, crowd_delay_s, shards_for
+from bucketlog.writer.bell import Bell
+from bucketlog.writer.pacing import LOOKBACK_S, crowd_delay_s, is_bell_in_use, shards_for
 
 _FIRST_LOOKBACK_ROUNDS = 24
-_SHALLOW_LOOKBACK_S = 0.4
+_SHALLOW_LOOKBACK_S = 0.3
 _DEEP_LISTING_EVERY = 8
 _UNSHARDED_LANES = 2
 _CROWD_MEMORY_SLACK_S = 0.25
 _REQUEST_TIMEOUT_S = 1.0
 _FETCH_TRIES = 10
-_MOST_FETCHES = 160
-_LEAST_LIST_GAP_S = 0.03  # on a store much quicker than S3, listing flat out would only burn a core
+_MOST_FETCHES = 200
+_KNOWN_POSTS = 50_000
+_LEAST_GAP_S = 0.03  # on a store much quicker than S3, asking flat out would only burn a core
+_SWEEPS_PER_S, _SAVED_SWEEPS = 2.0, 4.0  # listings for the posts whose rings were overwritten
 
 
 class _Shard:
@@ -30,56 +34,66 @@ class _Shard:
 
     def __init__(self, number: int, now: float, round: int) -> None:
         self.number = number
-        self.known: set[str] = set()
         # When each listing began, and the round then. The first ones look back over an earlier combiner's time.
         self._starts = deque([(now, max(0, round - _FIRST_LOOKBACK_ROUNDS))])
         self._listings = 2 * number
 
-    def next_start(self, now: float, latency_s: float) -> str:
-        now -= 2 * latency_s  # a post names the round that its writer saw two requests earlier
+    def next_start(self, now: float) -> str:
         starts = self._starts
         while len(starts) > 1 and starts[1][0] <= now - LOOKBACK_S:
             starts.popleft()
         self._listings += 1
-        if self._listings % _DEEP_LISTING_EVERY:
-            shallow = (round for at, round in reversed(starts) if at <= now - _SHALLOW_LOOKBACK_S)
-            return names.inbox_round(self.number, next(shallow, starts[0][1]))
-        after = names.inbox_round(self.number, starts[0][1])
-        self.known = {key for key in self.known if key > after}
-        return after
+        shallow = (round for at, round in reversed(starts) if at <= now - _SHALLOW_LOOKBACK_S)
+        round = next(shallow, starts[0][1]) if self._listings % _DEEP_LISTING_EVERY else starts[0][1]
+        return names.inbox_round(self.number, round)
 
     def note_listing(self, began_at: float, round: int) -> None:
         self._starts.append((began_at, round))
 
 
 class Inbox:
-    def __init__(self, client: BucketClient, store_id: bytes, recent: RecentRounds, arrived: Signal) -> None:
+    def __init__(
+        self, client: BucketClient, bell: Bell, store_id: bytes, recent: RecentRounds, arrived: Signal
+    ) -> None:
         self._client = client
         self._env = client.env
+        self._bell = bell
         self._store_id = store_id
         self._arrived = arrived
         self.recent = recent
+        self.last_post_at = self._env.now()
+        self._has_listed = False
         self._waiting: dict[bytes, tuple[Proposal, Post]] = {}
+        self._turns: dict[bytes, Post] = {}  # by writer, in the order of asking
         self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
-        self._last_writer = b""
-        self._last_post_at = self._writer_changed_at = self._env.now()
+        self._known: dict[str, None] = {}
         self._unfetched: deque[str] = deque()
         self._fetchers: dict[asyncio.Task[None], None] = {}
         self._shards = [_Shard(number, self._env.now(), recent.last_round) for number in range(names.INBOX_SHARDS)]
-        self._sharded_until = -math.inf
-        self._sharded = Signal()
-        self._listers = [asyncio.create_task(self._list(lane)) for lane in range(names.INBOX_SHARDS)]
+        self._info = CombinerInfo()
+        self._listing_until = self._sharded_until = self._swept_at = -math.inf
+        self._is_sweep_due = True
+        self._wanted = Signal()
+        self._tasks = [asyncio.create_task(self._list(lane)) for lane in range(names.INBOX_SHARDS)]
+        self._tasks.append(asyncio.create_task(self._hear_the_bell()))
 
-    def expect(self, crowd: int) -> None:
-        """Writers choose a shard by the crowd that `head` gives, and may do so for a while after it has changed."""
-        if shards_for(crowd) > 1:
-            self._sharded_until = self._env.now() + LOOKBACK_S
-            self._sharded.notify()
+    def expect(self, info: CombinerInfo) -> None:
+        """Writers post as `head` tells them to, and may go on doing so for a while after it has changed."""
+        now, before, self._info = self._env.now(), self._info, info
+        if not is_bell_in_use(before):
+            self._listing_until = now + _SHALLOW_LOOKBACK_S
+        if shards_for(info.crowd) > 1:
+            self._sharded_until = self._listing_until = now + LOOKBACK_S
+        self._wanted.notify()
 
     def proposals(self) -> list[Proposal]:
-        """Expiry is checked here, at the last moment, since this process may have been paused."""
-        now = self._client.time()
-        self._waiting = {id: pair for id, pair in self._waiting.items() if pair[1].expires > now}
+        """Those that can still be decided. Expiry is checked at the last moment: this process may have been paused."""
+        now, recent = self._client.time(), self.recent
+        self._waiting = {
+            id: (proposal, post)
+            for id, (proposal, post) in self._waiting.items()
+            if post.expires > now and (recent.proves_undecided(proposal) or proposal.seen_round > recent.last_round)
+        }
         return [proposal for proposal, _ in self._waiting.values()]
 
     def forget(self, proposals: list[Proposal]) -> None:
@@ -87,8 +101,25 @@ class Inbox:
             if proposal.id in self._waiting and self._waiting[proposal.id][0] is proposal:
                 del self._waiting[proposal.id]
 
-    def a_waiting_writer(self) -> bytes:
-        return next((post.writer for _, post in self._waiting.values()), b"")
+    def next_turn(self) -> Post | None:
+        """The oldest request for a turn that is still wanted."""
+        now = self._client.time()
+        self._turns = {
+            writer: post
+            for writer, post in self._turns.items()
+            if post.expires > now and post.turn and self.recent.proves_undecided(post.turn)
+        }
+        return next(iter(self._turns.values()), None)
+
+    def note_turn_given(self, writer: bytes) -> None:
+        self._turns.pop(writer, None)
+
+    def nearest_waiting_writer(self) -> Post | None:
+        return min((post for _, post in self._waiting.values()), key=lambda post: post.distance_ms, default=None)
+
+    def note_writer(self, writer: bytes) -> None:
+        self._heard_at.pop(writer, None)
+        self._heard_at[writer] = self._env.now()
 
     def crowd(self, poll_s: float) -> int:
         """The writers heard from within the time that one of them takes to post again."""
@@ -97,75 +128,101 @@ class Inbox:
             del self._heard_at[writer]
         return len(self._heard_at) + len(self._unfetched) + len(self._fetchers)
 
-    def quiet_for_s(self) -> float:
-        return 0.0 if self._waiting or self._fetchers else self._env.now() - self._last_post_at
+    async def read_once(self, timeout_s: float) -> None:
+        """Wait until it has listed, and fetched what it found."""
+        give_up_at = self._env.now() + timeout_s
+        while (self._fetchers or not self._has_listed) and self._env.now() < give_up_at:
+            await self._arrived.wait(_LEAST_GAP_S)
 
-    def note_writer(self, writer: bytes) -> None:
-        if writer != self._last_writer:
-            self._last_writer, self._writer_changed_at = writer, self._env.now()
+    @property
+    def has_work(self) -> bool:
+        return bool(self._waiting or self._turns)
 
-    def uncontended_for_s(self) -> float:
-        """How long every proposal has come from one process, which would be quicker swapping by itself."""
-        return 0.0 if self._unfetched else self._env.now() - self._writer_changed_at
+    def hear(self, ring: Post) -> None:
+        if ring.all_proposals() or not ring.key:
+            if self._is_new(ring.key) or not ring.key:
+                self._take(ring)
+        else:
+            self._note_listed(ring.key)
 
     async def close(self) -> None:
-        await stop(*self._listers, *self._fetchers)
+        await stop(*self._tasks, *self._fetchers)
+
+    async def _hear_the_bell(self) -> None:
+        if self._bell.last_ring:
+            self.hear(self._bell.last_ring)
+        while True:
+            began_at, ring = self._env.now(), await self._bell.listen()
+            if isinstance(ring, Post):
+                self.hear(ring)
+                self._is_sweep_due = True
+                self._wanted.notify()
+            gap_s = _LEAST_GAP_S * (1 if is_bell_in_use(self._info) and not isinstance(ring, Unknown) else 3)
+            await asyncio.sleep(began_at + gap_s - self._env.now())
 
     async def _list(self, lane: int) -> None:
         """Each lane has a shard. While writers use only the first, two lanes take turns at it."""
         retry = Retry(self._env)
         while True:
             began_at, began_round = self._env.now(), self.recent.last_round
-            if began_at >= self._sharded_until and lane >= _UNSHARDED_LANES:
-                await self._sharded.wait()
-                continue
-            shard = self._shards[lane if began_at < self._sharded_until else 0]
-            if await self._list_once(shard, shard.next_start(began_at, self._client.latency_s)):
+            is_sharded = began_at < self._sharded_until
+            is_busy = self._info.combiner or began_at < self._listing_until
+            if not (is_sharded or (is_busy and lane < _UNSHARDED_LANES)):
+                if lane or not self._is_sweep_due:
+                    await self._wanted.wait()
+                    continue
+                self._swept_at = max(self._swept_at, began_at - _SAVED_SWEEPS / _SWEEPS_PER_S)
+                if (wait_s := self._swept_at + 1 / _SWEEPS_PER_S - began_at) > 0:
+                    await self._wanted.wait(wait_s)
+                    continue
+                self._swept_at += 1 / _SWEEPS_PER_S
+            shard, self._is_sweep_due = self._shards[lane if is_sharded else 0], False
+            if await self._list_once(shard, shard.next_start(began_at)):
                 retry.reset()
                 shard.note_listing(began_at, began_round)
-                await asyncio.sleep(began_at + _LEAST_LIST_GAP_S - self._env.now())
+                self._has_listed = True
+                await asyncio.sleep(began_at + _LEAST_GAP_S - self._env.now())
             else:
+                self._is_sweep_due = True
                 await retry.pause(first_s=0.01, longest_s=0.5)
 
     async def _list_once(self, shard: _Shard, after: str) -> bool:
         prefix, token = names.inbox_shard(shard.number), None
         while True:
-            page = await self._client.with_short_timeout(
-                _REQUEST_TIMEOUT_S, partial(self._client.page, prefix, after, token)
-            )
-            if isinstance(page, Unknown):
+            ask = partial(self._client.page, prefix, after, token)
+            if isinstance(page := await self._client.with_short_timeout(_REQUEST_TIMEOUT_S, ask), Unknown):
                 self._client.note_failure("list the inbox", page)
                 return False
-            self._take(page.entries, shard.known)
+            for key in [entry.key for entry in page.entries if entry.key not in self._known]:
+                self._note_listed(key)
             if (token := page.next_token) is None:
                 return True
 
-    def _take(self, entries: list[Listed], known: set[str]) -> None:
-        for key in [entry.key for entry in entries if entry.key not in known]:
-            known.add(key)
-            if (id := names.first_id_of_post(key)) and not self.recent.has_decided(id):
-                self._unfetched.append(key)
-                if len(self._fetchers) < _MOST_FETCHES:
-                    self._fetchers[task := asyncio.create_task(self._fetch_all())] = None
-                    task.add_done_callback(self._fetchers.pop)
+    def _is_new(self, key: str) -> bool:
+        if key in self._known:
+            return False
+        if len(self._known) >= _KNOWN_POSTS:
+            self._known = dict.fromkeys(list(self._known)[_KNOWN_POSTS // 2 :])
+        self._known[key] = None
+        return True
+
+    def _note_listed(self, key: str) -> None:
+        if self._is_new(key) and (id := names.first_id_of_post(key)) and not self.recent.has_decided(id):
+            self._unfetched.append(key)
+            if len(self._fetchers) < _MOST_FETCHES:
+                self._fetchers[task := asyncio.create_task(self._fetch_all())] = None
+                task.add_done_callback(self._fetchers.pop)
 
     async def _fetch_all(self) -> None:
         while self._unfetched:
-            post = await self._fetch(self._unfetched.popleft())
-            if post and post.expires > self._client.time():
-                self._waiting.update((proposal.id, (proposal, post)) for proposal in post.proposals)
-                self._heard_at.pop(post.writer, None)
-                self._heard_at[post.writer] = self._last_post_at = self._env.now()
-                self.note_writer(post.writer)
-                self._arrived.notify()
+            if post := await self._fetch(self._unfetched.popleft()):
+                self._take(post)
 
     async def _fetch(self, key: str) -> Post | None:
         """None if it cannot be read. That stalls nobody else, and its writer will post again."""
-        retry = Retry(self._env)
+        bucket, retry = self._client.bucket, Retry(self._env)
         while retry.failures < _FETCH_TRIES:
-            reply = await self._client.with_short_timeout(
-                _REQUEST_TIMEOUT_S, lambda s: self._client.bucket.get(key, timeout_s=s)
-            )
+            reply = await self._client.with_short_timeout(_REQUEST_TIMEOUT_S, lambda s: bucket.get(key, timeout_s=s))
             if isinstance(reply, Fetched):
                 try:
                     return decode_post(self._store_id, reply.body)
@@ -173,3 +230,12 @@ class Inbox:
                     return None
             await retry.pause(first_s=0.01, longest_s=0.1)
         return None
+
+    def _take(self, post: Post) -> None:
+        if post.expires > self._client.time():
+            self._waiting.update((proposal.id, (proposal, post)) for proposal in post.all_proposals())
+            if post.turn:
+                self._turns[post.writer] = post
+            self.note_writer(post.writer)
+            self.last_post_at = self._env.now()
+            self._arrived.notify()

@@ -16,6 +16,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id, window_of
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.replica import Replica
+from bucketlog.writer.large import LargeWrite
 
 _LONGEST_WINDOWS = 16
 
@@ -40,15 +41,38 @@ class Fence(Protocol):
 class Write(WriteState):
     """A commit on its way through this process's `Writer`."""
 
-    def __init__(self, request: Request | None, fences: Sequence[Fence], head_requests_before: int) -> None:
+    def __init__(
+        self,
+        request: Request | None,
+        fences: Sequence[Fence],
+        head_requests_before: int,
+        large: LargeWrite | None = None,
+    ) -> None:
         super().__init__()
         self.request = request  # None once it is being withdrawn
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
-        self.posted_at = -math.inf
+        self.large = large
+        self.decided_in: Frame | None = None
+        self.posted_at = self.rung_at = -math.inf
         self.first_posted_at = math.inf
+
+    @property
+    def wants_turn(self) -> bool:
+        """A large write is never posted: only this process has it prepared."""
+        return self.large is not None and self.request is not None
+
+    @property
+    def needs_a_newer_combiner(self) -> bool:
+        return self.wants_turn or (self.request is not None and self.request.derives_changes())
+
+    def read(self, frame: Frame) -> None:
+        had_ended = self.has_ended
+        super().read(frame)
+        if self.decision and not had_ended:
+            self.decided_in = frame
 
     def lost_lease(self) -> LeaseLost | None:
         try:
@@ -60,8 +84,10 @@ class Write(WriteState):
 
     def _entered(self) -> None:
         if self.stage is Stage.WITHDRAWING:
-            self.request, self.posted_at = None, -math.inf
-        elif self.has_ended and not self.result.done():
+            self.request, self.posted_at, self.rung_at = None, -math.inf, -math.inf
+        if self.has_ended:
+            self.large = None  # which may pin files
+        if self.has_ended and not self.result.done():
             if self.decision:
                 self.result.set_result(self.decision)
             elif self.error:
@@ -81,6 +107,9 @@ class PendingWrites:
     def waiting(self) -> list[Write]:
         self._writes = [write for write in self._writes if not write.result.done()]
         return self._writes
+
+    def has_posted(self) -> bool:
+        return any(write.first_posted_at < math.inf for write in self.waiting())
 
     def give_up(self, cause: Error) -> None:
         for write in self.waiting():
@@ -115,7 +144,7 @@ class PendingWrites:
                 old_id = write.id
                 write.prepare(at, partial(self._new_id, at, old_id))
                 if write.id != old_id:
-                    write.posted_at = -math.inf
+                    write.posted_at = write.rung_at = -math.inf
                 if write.seen == at and not write.request.lineage:
                     write.request = replace(write.request, lineage=at.lineage)
                     write.is_lineage_guessed = self._replica.last_confirmed <= write.head_requests_before

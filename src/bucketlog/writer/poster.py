@@ -1,108 +1,195 @@
 """The writer's side of the inbox: post, watch `head` at a pace that the crowd allows, and notice a dead combiner."""
 
+import asyncio
 import math
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import CREATE, Hint, Stored
+from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.protocol import names
-from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.head import CombinerInfo, HeadHeader
 from bucketlog.protocol.proposals import Post
 from bucketlog.replica.replica import Replica
-from bucketlog.writer.pacing import KEEP_ALIVE_S, LOOKBACK_S, UNCOUNTED_CROWD, crowd_delay_s, shards_for
+from bucketlog.tasks import Signal, stop
+from bucketlog.writer.bell import Bell
+from bucketlog.writer.pacing import (
+    KEEP_ALIVE_S,
+    LOOKBACK_S,
+    ROUNDS_PER_S,
+    UNCOUNTED_CROWD,
+    crowd_delay_s,
+    is_bell_in_use,
+    is_clearly_nearer,
+    shards_for,
+)
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 
-_FIRST_POLL_S = 0.12  # a listing, a fetch and a swap
+_FIRST_POLL_S = 0.08  # until a combiner beside the bucket has heard of a post and swapped
 _LATER_POLL_S = 0.02
 _POST_TIMEOUT_S = 1.0
 _MOST_PROPOSALS = 1000
 _SWAP_ALLOWANCE_S = 0.2
+_ANSWER_S = 0.3  # a standing combiner answers a ring within this, and three of its round trips
 _STAGGER_S = 0.1
 _MOST_CHALLENGERS_PER_S = 200
+_SENTINELS, _SENTINEL_POLL_S = 3, 0.05  # the first few in line to take over watch closely
+_EAGER_CHALLENGERS = 8
+_NEWCOMER_AGE_S, _NEWCOMER_S = 3.0, 0.3
 _ABANDONED_S = 3.0  # the bucket's clock is known to about a second
 _IGNORED_PATIENCES = 8
+_TURN_LIFETIME_S = 3.0
+_LEAST_TURN_S, _LONGEST_TURN_S = 0.4, 20.0
 
 
 class Poster:
-    def __init__(self, client: BucketClient, replica: Replica, pending: PendingWrites) -> None:
+    def __init__(
+        self, client: BucketClient, replica: Replica, pending: PendingWrites, bell: Bell, work: Signal
+    ) -> None:
         self._client = client
         self._env = client.env
         self._replica = replica
         self._pending = pending
+        self._bell = bell
+        self._work = work
+        self._rings: dict[asyncio.Task[bool], None] = {}
+        self._opened_at = self._env.now()
         self._polls = 0
-        self._rank: float | None = None
-        self._term = b"", -math.inf  # the combiner last seen, and since when
+        self._rank = self._env.random.random()
+        self._term = b"", -math.inf  # the holder last seen, and since when
         self.next_poll_at = math.inf
 
-    def is_due(self, write: Write) -> bool:
-        """Never posted, or posted so long ago that the combiner's listings may have passed it."""
-        return self._env.now() - write.posted_at > LOOKBACK_S + max(0.5, 8 * self._client.latency_s)
+    def due(self, writes: list[Write], info: CombinerInfo) -> list[Write]:
+        """Those never posted, or posted so long ago that the combiner may have missed them."""
+        now, distance_s = self._env.now(), self._client.distance_s
+        listed_s = LOOKBACK_S + max(0.5, 8 * self._client.latency_s)
+        heard_s = self._answer_s(info) + 1.5 * distance_s
 
-    async def post(self, writes: list[Write], header: HeadHeader, writer_id: bytes) -> bool:
-        at, writes = header.position, writes[:_MOST_PROPOSALS]
-        expires = self._client.time() + self._env.tuning.proposal_lifetime_s
-        body = Post(writer_id, expires, [self._pending.proposal(write, at) for write in writes]).encode(at)
-        key = names.new_post(at.round, writes[0].id, shards_for(header.combining.crowd), self._env.random)
-        exposure = Exposure(writes, None)
+        def is_due(write: Write) -> bool:
+            if info.combiner and not write.wants_turn:
+                return now - write.posted_at > listed_s
+            return now - write.rung_at > heard_s
+
+        return [write for write in writes if is_due(write)]
+
+    async def post(self, writes: list[Write], header: HeadHeader, writer_id: bytes, large_round_s: float) -> bool:
+        at, client, now = header.position, self._client, self._env.now()
+        guest = next((write for write in writes if write.wants_turn), None)
+        for write in writes[: _MOST_PROPOSALS + 1]:
+            write.first_posted_at = min(write.first_posted_at, now)
+        posted = [write for write in writes if not write.wants_turn][:_MOST_PROPOSALS]
+        writes = [write for write in writes if write.wants_turn] + posted
+        post = self._post_of(posted, guest, header, writer_id, large_round_s)
+        # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
+        ahead = ROUNDS_PER_S * min(LOOKBACK_S, now - self._replica.confirmed_at + client.distance_s)
+        first_id = (posted or writes)[0].id
+        key = names.new_post(at.round + int(ahead), first_id, shards_for(header.combining.crowd), self._env.random)
+        exposure, body, ring = Exposure(posted, None), post.encode(at), None
+        if is_bell_in_use(header.combining):
+            self._rings[ring := asyncio.create_task(self._ring(replace(post, key=key), header, writes))] = None
+            ring.add_done_callback(self._rings.pop)
         for write in writes:
-            write.posted_at = self._env.now()
-            write.first_posted_at = min(write.first_posted_at, write.posted_at)
-        reply = await self._client.with_short_timeout(
-            _POST_TIMEOUT_S, lambda s: self._client.bucket.put(key, body, replaces=CREATE, timeout_s=s)
+            write.posted_at, write.rung_at = now, now if ring or write.wants_turn else -math.inf
+        reply = await client.with_short_timeout(
+            _POST_TIMEOUT_S, lambda s: client.bucket.put(key, body, replaces=CREATE, timeout_s=s)
         )
         if isinstance(reply, Stored):
             self._polls = 0
-            self.next_poll_at = min(self.next_poll_at, self._after(max(_FIRST_POLL_S, self._crowd_delay_s(header))))
+            delay_s = max(_FIRST_POLL_S, self._crowd_delay_s(header)) + 2 * header.combining.distance_ms / 1000
+            self.next_poll_at = min(self.next_poll_at, self._after(self._watching(header, delay_s - client.distance_s)))
             return True
-        self._client.note_failure("post to the inbox", reply)
-        if reply.hint is Hint.UNSENT:
+        client.note_failure("post to the inbox", reply)
+        if reply.hint is Hint.UNSENT and (ring is None or not await asyncio.shield(ring)):
             exposure.undo()
         for write in writes:
-            write.posted_at = -math.inf
+            write.posted_at = write.rung_at = -math.inf
         return False
+
+    def _post_of(
+        self, writes: list[Write], guest: Write | None, header: HeadHeader, writer_id: bytes, large_round_s: float
+    ) -> Post:
+        at, client = header.position, self._client
+        lifetime_s = self._env.tuning.proposal_lifetime_s if writes else _TURN_LIFETIME_S + 4 * client.latency_s
+        post = Post(writer_id, client.time() + lifetime_s, distance_ms=round(1000 * client.distance_s))
+        is_newer = any(write.request and write.request.derives_changes() for write in writes)
+        (post.newer if is_newer else post.proposals).extend(self._pending.proposal(write, at) for write in writes)
+        if guest:
+            turn_s = _LEAST_TURN_S + 4 * max(client.distance_s, client.latency_s) + 2 * large_round_s
+            post.turn = replace(self._pending.proposal(guest, at), request=None)
+            post.turn_ms = round(1000 * min(_LONGEST_TURN_S, turn_s))
+        return post
+
+    async def _ring(self, post: Post, header: HeadHeader, writes: list[Write]) -> bool:
+        """Whether it may have been sent."""
+        reply = await self._bell.ring(post, header.position)
+        if isinstance(reply, Unknown) and reply.hint is Hint.FAILED:
+            for write in writes:
+                write.rung_at = -math.inf
+            self._work.notify()
+        return not isinstance(reply, Unknown) or reply.hint is not Hint.UNSENT
 
     def note_poll(self, header: HeadHeader) -> None:
         """Plan the next look at `head`, if anything posted is still undecided."""
-        if not any(write.may_land for write in self._pending.waiting()):
-            self.next_poll_at, self._rank = math.inf, None
+        waiting = self._pending.waiting()
+        if not any(write.may_land or write.wants_turn for write in waiting):
+            self.note_all_decided()
             return
         self._polls += 1
         gap_s = min(0.4, _LATER_POLL_S * 1.4 ** min(self._polls, 10))
-        self.next_poll_at = self._after(max(gap_s, self._crowd_delay_s(header) * 0.7))
+        gap_s = self._watching(header, max(gap_s, self._crowd_delay_s(header) * 0.7))
+        self.next_poll_at = self._after(_LATER_POLL_S if any(write.wants_turn for write in waiting) else gap_s)
+
+    def note_all_decided(self) -> None:
+        self.next_poll_at, self._rank = math.inf, self._env.random.random()
 
     def should_take_over(self, header: HeadHeader) -> bool:
-        if self._client.time() - header.position.time > _ABANDONED_S + self._patience_s(header):
+        """Whether the holder seems dead, deaf or badly placed, or cannot serve this process's writes."""
+        info, replica, waiting = header.combining, self._replica, self._pending.waiting()
+        if (info.holder or info.combiner) != self._term[0]:
+            self._term = info.holder or info.combiner, self._env.now()
+        if info.is_first_release and any(write.needs_a_newer_combiner for write in waiting):
             return True
-        if self._replica.confirmed_at - self._replica.advanced_at > self._patience_s(header):
-            return True
-        # A combiner that swaps but never decides our posts may be unable to read the inbox.
-        since = (
-            self._env.now()
-            - _IGNORED_PATIENCES * self._patience_s(header)
-            - 10 * crowd_delay_s(header.combining.crowd, header.poll_s)
-        )
+        if not info.combiner:
+            since = replica.confirmed_at - 2 * self._answer_s(info) - self._client.distance_s
+        else:
+            patience_s = self._patience_s(info)
+            if self._client.time() - header.position.time > _ABANDONED_S + patience_s:
+                return True
+            if replica.confirmed_at - replica.advanced_at > patience_s:
+                return True
+            is_in_line = self._rank * info.crowd < _EAGER_CHALLENGERS and not info.turn_ms
+            if is_in_line and self._client.distance_s and is_clearly_nearer(self._client.distance_s, info.distance_ms):
+                return True
+            # A combiner that swaps but never decides our posts may be unable to read the inbox.
+            since = self._env.now() - _IGNORED_PATIENCES * patience_s - 10 * crowd_delay_s(info.crowd, header.poll_s)
         # Each gets a full term: otherwise a crowd that was kept waiting deposes every successor before it can read.
-        if header.combining.combiner != self._term[0]:
-            self._term = header.combining.combiner, self._env.now()
-        return self._term[1] < since and any(write.first_posted_at < since for write in self._pending.waiting())
+        return self._term[1] < since and any(write.first_posted_at < since for write in waiting)
 
     def note_take_over(self) -> None:
-        self._rank = None
-        for write in self._pending.waiting():
-            write.first_posted_at = math.inf
+        self._rank = self._env.random.random()
 
-    def _patience_s(self, header: HeadHeader) -> float:
+    async def close(self) -> None:
+        await stop(*self._rings)
+
+    def _answer_s(self, info: CombinerInfo) -> float:
+        return _ANSWER_S + 3 * info.distance_ms / 1000
+
+    def _patience_s(self, info: CombinerInfo) -> float:
         """Staggered so that the number of challengers starts near one and doubles at each step, up to a bound."""
-        if self._rank is None:
-            self._rank = self._env.random.random()
-        ahead = self._rank * max(16, header.combining.crowd)
-        swap_s = max(_SWAP_ALLOWANCE_S, 2 * self._client.latency_s)
+        ahead = self._rank * max(16, info.crowd)
+        swap_s = max(_SWAP_ALLOWANCE_S, 2 * self._client.latency_s, 2 * info.distance_ms / 1000) + info.turn_ms / 1000
+        swap_s += _NEWCOMER_S * (self._env.now() - self._opened_at < _NEWCOMER_AGE_S)  # it may be about to end
         return KEEP_ALIVE_S + swap_s + max(_STAGGER_S * math.log2(1 + ahead), ahead / _MOST_CHALLENGERS_PER_S)
 
+    def _watching(self, header: HeadHeader, delay_s: float) -> float:
+        crowd = header.combining.crowd
+        return min(delay_s, _SENTINEL_POLL_S) if crowd > 10 * _SENTINELS > 10 * self._rank * crowd else delay_s
+
     def _crowd_delay_s(self, header: HeadHeader) -> float:
+        info = header.combining
+        crowd = info.crowd or (UNCOUNTED_CROWD if info.combiner and not info.turn_ms else 0)
         # Writers give way less than followers do: someone is waiting for them.
-        return crowd_delay_s(header.combining.crowd or UNCOUNTED_CROWD, header.poll_s) * max(
-            1, self._replica.slowdown() / 2.5
-        )
+        return crowd_delay_s(crowd, header.poll_s) * max(1, self._replica.slowdown() / 2.5)
 
     def _after(self, delay_s: float) -> float:
-        return self._env.now() + delay_s * self._env.random.uniform(0.85, 1.15)
+        return self._env.now() + max(0, delay_s) * self._env.random.uniform(0.85, 1.15)

@@ -9,7 +9,18 @@ from hashlib import md5
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
-from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.interface import (
+    CREATE,
+    WHATEVER,
+    Deleted,
+    Fetched,
+    Hint,
+    Listed,
+    NotModified,
+    Page,
+    Stored,
+    Unknown,
+)
 from bucketlog_lab.simulation.environment import EPOCH_S
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.request_faults import FALSE_REPORTS, REFUSALS, Fault
@@ -47,6 +58,7 @@ class VirtualBucket:
         self.url = url
         self.profile = profile
         self.latency_s = latency_s
+        self.distances_s: dict[str, float] = {}  # by machine: added to each of its round trips
         self.page_keys = 1000
         self.denies_missing = False  # as S3 does under a narrow policy
         self.clock_error_s = 0.0
@@ -182,7 +194,7 @@ class BucketClient:
             if replaces == CREATE:
                 if found is not None and fault != "ignore_if_none_match":
                     return _PRECONDITION_FAILED
-            elif fault != "ignore_if_match":
+            elif replaces != WHATEVER and fault != "ignore_if_match":
                 if found is None:
                     return REFUSALS["missing"]
                 if found.etag != replaces:
@@ -234,7 +246,7 @@ class BucketClient:
         fault = bucket.fault_for(self.name, method, key)
         kind, extra_s = (fault.kind, fault.seconds) if fault else ("", 0.0)
         bucket.requests.append(Request(loop.true_time, self.name, method, key, kind))
-        one_way_s = bucket.round_trip_s(method) / 2
+        one_way_s = (bucket.round_trip_s(method) + bucket.distances_s.get(self.name.partition(".")[0], 0.0)) / 2
         future: asyncio.Future[T | Unknown] = loop.create_future()
 
         def deliver(reply: T | Unknown) -> None:

@@ -16,6 +16,7 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.tasks import Signal
 from bucketlog.tuning import Tuning
+from bucketlog.writer.bell import Bell
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.sealing import Sealer
 from bucketlog_lab.simulation import virtual
@@ -49,9 +50,9 @@ async def test_a_combiner_that_wakes_late_drops_the_posts_that_have_expired(paus
         post = Post(b"writer", world.bucket.time() + 5, [proposal])
         world.bucket.write(names.new_post(at.round, proposal.id, 1, Random(0)), post.encode(at))
         await asyncio.sleep(10 * paused_before_the_fetch)
-        inbox = Inbox(checkout.client, at.store_id, RecentRounds(at), Signal())
+        inbox = Inbox(checkout.client, Bell(checkout.client, at.store_id), at.store_id, RecentRounds(at), Signal())
         await asyncio.sleep(1)
-        assert inbox.a_waiting_writer() == (b"" if paused_before_the_fetch else b"writer")
+        assert inbox.nearest_waiting_writer() == (None if paused_before_the_fetch else post)
         assert inbox.proposals() == ([] if paused_before_the_fetch else [proposal])
         await asyncio.sleep(10)
         assert inbox.proposals() == []

@@ -1,0 +1,50 @@
+"""Lets a transaction that other writes keep beating have them held back. It is only advice: preconditions decide.
+
+A claim is a record that names a range of keys and a time, and its transaction's commit deletes it. Whoever builds
+a round leaves out the writes to that range until then. Each write gives way only once, so none starves in its turn.
+"""
+
+from collections.abc import Sequence
+from itertools import chain
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from bucketlog.protocol.proposals import Proposal, Request
+from bucketlog.protocol.records import SYSTEM, State, prefix_end
+
+LONGEST_CLAIM_S = 10.0
+
+_CLAIMS = SYSTEM + b"right-of-way/"
+
+
+class Claimed(msgspec.Struct, frozen=True, array_like=True):
+    start: bytes
+    end: bytes
+    until: float  # by the bucket's clock
+
+    @property
+    def key(self) -> bytes:
+        return _CLAIMS + xxh3_64_digest(self.start).hex().encode()
+
+    def stands_before(self, request: Request) -> bool:
+        keys = [*request.writes.keys, *(key for key, _ in chain(request.adds, request.patches))]
+        is_claimant = any(key.startswith(_CLAIMS) for key in keys)  # or two of them could wait for each other
+        return not is_claimant and any(self.start <= key < self.end for key in keys)
+
+
+class RightOfWay:
+    def __init__(self) -> None:
+        self._gave_way_to: dict[bytes, Claimed] = {}  # by proposal
+
+    def passing(self, proposals: Sequence[Proposal], state: State, now: float) -> Sequence[Proposal]:
+        claims = [msgspec.json.decode(value, type=Claimed) for _, value, _ in state.scan(_CLAIMS, prefix_end(_CLAIMS))]
+        if not (claims := [claim for claim in claims if 0 < claim.until - now < 2 * LONGEST_CLAIM_S]):
+            self._gave_way_to.clear()
+            return proposals
+        before, self._gave_way_to = self._gave_way_to, {}
+        for proposal in proposals:
+            ahead = (claim for claim in claims if proposal.request and claim.stands_before(proposal.request))
+            if claim := before.get(proposal.id) or next(ahead, None):
+                self._gave_way_to[proposal.id] = claim
+        return [proposal for proposal in proposals if self._gave_way_to.get(proposal.id) not in claims]

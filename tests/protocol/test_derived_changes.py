@@ -1,0 +1,181 @@
+"""Changes that are judged at their place in the order, and the judging ahead of large requests."""
+
+import json
+from decimal import Decimal
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.forejudge import Forejudgement
+from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.head import first_head
+from bucketlog.protocol.json_text import merge_patch
+from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.position import genesis
+from bucketlog.protocol.proposals import Proposal, RangeCheck, Writes
+from bucketlog.protocol.records import MAX_VALUE_BYTES, digest_bytes, record_hash
+
+START = genesis(bytes(16), bytes(8), 0.0)
+INDEX = first_head(START).index
+ATTACHMENT = "lineages/00/attachments/000000000000000-00"
+
+
+class Records(dict):
+    def scan(self, start, end):
+        return ((key, *self[key]) for key in sorted(self) if start <= key < end)
+
+    def position(self, commit):
+        return replace(START, commit=commit, digest=digest_bytes(sum(record_hash(k, *e) for k, e in self.items())))
+
+    def after(self, keys, values, versions):
+        changed = Records(self | {key: (value, n) for key, value, n in zip(keys, values, versions, strict=True)})
+        return Records({key: entry for key, entry in changed.items() if entry[0] is not None})
+
+
+def proposed(request, number=0):
+    id = bytes(7) + b"\x09" + number.to_bytes(8)
+    return Proposal(id, 0, START.chain, "", replace(request, lineage=START.lineage))
+
+
+def judged(before, *requests, **options):
+    """Each one's verdict and the key that refused it, and the values afterwards."""
+    state = Records({key.encode(): (json.dumps(value).encode(), 1) for key, value in before.items()})
+    proposals = [proposed(build_request(**request), n) for n, request in enumerate(requests)]
+    draft, _ = Judge(state, state.position(1), **options).build(proposals, RecentRounds(START), INDEX, {})
+    after = state.after(*msgspec.structs.astuple(draft.changes))
+    assert draft.digest == after.position(0).digest
+    verdicts = [
+        (verdict, note.key) if verdict else None for verdict, note in zip(draft.verdicts, draft.notes, strict=True)
+    ]
+    return verdicts, {key.decode(): json.loads(value) for key, (value, _) in after.items()}
+
+
+@pytest.mark.parametrize(
+    ("target", "patch", "result"),
+    [
+        ('{"a":"b"}', '{"a":"c"}', '{"a":"c"}'),
+        ('{"a":"b","b":"c"}', '{"a":null}', '{"b":"c"}'),
+        ('{"a":["b"]}', '{"a":"c"}', '{"a":"c"}'),
+        ('{"a":{"b":"c"}}', '{"a":{"b":"d","c":null}}', '{"a":{"b":"d"}}'),
+        ('{"a":[{"b":"c"}]}', '{"a":[1]}', '{"a":[1]}'),
+        ('{"a":"b"}', '["c"]', '["c"]'),
+        ('{"a":"foo"}', "null", "null"),
+        ('{"e":null}', '{"a":1}', '{"e":null,"a":1}'),
+        ("[1,2]", '{"a":"b","c":null}', '{"a":"b"}'),
+        ("{}", '{"a":{"bb":{"ccc":null}}}', '{"a":{"bb":{}}}'),
+        (
+            '{"n":12345678901234567890.12}',
+            '{"m":0.10000000000000000001}',
+            '{"n":12345678901234567890.12,"m":0.10000000000000000001}',
+        ),
+    ],
+)
+def test_a_patch_follows_rfc_7386_and_keeps_every_digit(target, patch, result):
+    assert merge_patch(target.encode(), patch.encode()).decode() == result
+
+
+def test_patches_in_one_round_build_on_one_another():
+    patches = {"patch": {"k": {"b": 2}, "new": {"x": 1}}}, {"patch": {"k": {"a": None, "c": 3}}}
+    assert judged({"k": {"a": 1}}, *patches) == ([None, None], {"k": {"b": 2, "c": 3}, "new": {"x": 1}})
+
+
+def test_a_patch_may_not_grow_a_value_past_the_limit():
+    half = "x" * (MAX_VALUE_BYTES // 2)
+    assert judged({"k": {"a": half}}, {"patch": {"k": {"b": half}}})[0] == [(Verdict.CONFLICT, b"k")]
+
+
+def test_an_account_is_never_overdrawn_within_one_round():
+    transfer = {"add": {"a": -4, "b": 4}, "at_least": {"a": 0}}
+    assert judged({"a": 8}, transfer, transfer, transfer) == ([None, None, (Verdict.CONFLICT, b"a")], {"a": 0, "b": 8})
+
+
+@pytest.mark.parametrize(
+    ("request_", "refusal"),
+    [
+        ({"at_most": {"n": 5}, "put": {"x": 1}}, None),
+        ({"at_most": {"n": Decimal("4.99999999999999999999")}, "put": {"x": 1}}, (Verdict.CONFLICT, b"n")),
+        ({"at_most": {"n": 5}, "put": {"n": 6}}, (Verdict.CONFLICT, b"n")),
+        ({"at_least": {"n": 1}, "delete": ["n"]}, (Verdict.CONFLICT, b"n")),
+        ({"at_least": {"n": 1}, "delete_prefix": ["n"]}, (Verdict.CONFLICT, b"n")),
+        ({"at_least": {"absent": 0}, "at_most": {"absent": 0}}, None),
+        ({"at_least": {"text": 0}}, (Verdict.NOT_A_NUMBER, b"text")),
+        ({"at_least": {"flag": 0}}, (Verdict.NOT_A_NUMBER, b"flag")),
+    ],
+)
+def test_a_bound_is_on_the_value_after_the_changes(request_, refusal):
+    assert judged({"n": 5, "text": "5", "flag": True}, request_)[0] == [refusal]
+
+
+def test_a_prefix_is_deleted_as_it_stands_at_that_place_and_before_the_commits_own_writes():
+    requests = (
+        {"put": {"p/new": 1}},
+        {"delete_prefix": ["p/", "p/n"], "put": {"p/kept": 2}, "add": {"p/n": 1}},
+        {"put": {"p/later": 3}},
+    )
+    assert judged({"p/old": 1, "p/n": 9, "p": 0}, *requests)[1] == {"p": 0, "p/kept": 2, "p/n": 1, "p/later": 3}
+
+
+def test_a_prefix_with_many_records_is_sent_back_to_be_judged_ahead():
+    before = {"p1": 1, "p2": 2, "p3": 3}
+    assert judged(before, {"delete_prefix": ["p"]}, most_prefixed=2) == ([(Verdict.TOO_LATE, None)], before)
+
+
+KEYS = st.sampled_from([b"a", b"b", b"c", b"d", b"p/1", b"p/2", b"p/3", b"p/4"])
+VALUES = st.sampled_from([b"1", b"2", b"-3", b'{"x":1}', None])
+CHANGES = st.dictionaries(KEYS, VALUES, max_size=6)
+BOUNDS = st.dictionaries(KEYS, st.sampled_from([b"-5", b"0", b"2", b"9"]), max_size=1)
+
+
+@settings(max_examples=3000, deadline=None)
+@given(CHANGES, CHANGES, st.dictionaries(KEYS, st.sampled_from(["put", "delete", "add", "patch"])), st.data())
+def test_judging_ahead_gives_what_judging_in_the_round_would(first, meanwhile, operations, data):
+    early = Records().after(first, first.values(), [1] * len(first))
+    late = early.after(meanwhile, meanwhile.values(), [2] * len(meanwhile))
+    keys = {
+        name: [key.decode() for key in operations if operations[key] == name]
+        for name in ("put", "delete", "add", "patch")
+    }
+    request = build_request(
+        dict.fromkeys(keys["put"], 7),
+        keys["delete"],
+        data.draw(st.dictionaries(KEYS.map(bytes.decode), st.sampled_from([0, 1, 2]), max_size=1)),
+        dict.fromkeys(keys["add"], 1),
+        patch={key: {"y": 2} for key in keys["patch"]},
+        delete_prefix=data.draw(st.sampled_from([[], ["p/"]])),
+    )
+    request.at_least, request.at_most = list(data.draw(BOUNDS).items()), list(data.draw(BOUNDS).items())
+    at = late.position(2)
+    plain, _ = Judge(late, at).build([proposed(request)], RecentRounds(START), INDEX, {})
+
+    doomed = [key for key in early if key.startswith(tuple(request.prefixes)) and key not in operations]
+    uploaded = Writes()
+    if doomed or data.draw(st.booleans()):
+        uploaded = Writes(request.writes.keys + doomed, request.writes.values + [None] * len(doomed))
+        request = replace(request, writes=Writes(), attachment=ATTACHMENT)
+    judgement = Forejudgement(request, uploaded, early, lambda keys: list(map(early.get, keys)), early.position(1))
+    judgement.note_changes(meanwhile)
+    ahead, _ = judgement.build(proposed(request), late, at, RecentRounds(START), INDEX)
+
+    assert (ahead.verdicts == [Verdict.COMMITTED], ahead.digest) == (
+        plain.verdicts == [Verdict.COMMITTED],
+        plain.digest,
+    )
+    if ahead.verdicts == [Verdict.COMMITTED]:
+        keys, values = uploaded.keys + ahead.changes.keys, uploaded.values + ahead.changes.values
+        assert len(set(keys)) == len(keys) == ahead.attached_changes + len(ahead.changes.keys)
+        assert late.after(keys, values, [3] * len(keys)) == late.after(*msgspec.structs.astuple(plain.changes))
+
+
+@pytest.mark.parametrize(("count", "changed", "verdict"), [(2, b"q", 0), (2, b"p/3", 2), (2, b"p/1", 2), (3, b"q", 2)])
+def test_a_scanned_range_that_was_judged_ahead_conflicts_with_any_later_change_in_it(count, changed, verdict):
+    early = Records({b"p/1": (b"1", 1), b"p/2": (b"1", 1)})
+    late = early.after([changed], [b"2"], [2])
+    request = replace(build_request({"k": 1}), ranges=[RangeCheck(b"p/", b"p0", count, 1)])
+    judgement = Forejudgement(request, Writes(), early, lambda keys: list(map(early.get, keys)), early.position(1))
+    judgement.note_changes([changed])
+    draft, _ = judgement.build(proposed(request), late, late.position(2), RecentRounds(START), INDEX)
+    assert (draft.verdicts, draft.notes[0].key) == ([verdict], b"p/" if verdict else None)

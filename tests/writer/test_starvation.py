@@ -1,0 +1,297 @@
+"""Every writer gets through, wherever it sits and whatever it writes. Time here is virtual, so bounds are exact."""
+
+import asyncio
+import itertools
+import json
+from random import Random
+
+import pytest
+
+from bucketlog import Conflict
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
+from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.liveness import longest_wait
+from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation.world import World
+
+SMALL_IS_LARGE = Tuning(large_keys=20, import_commit_bytes=0, import_commit_share=0)
+
+
+def s3_world(tuning=None, seed=0):
+    return World(seed, tuning, VirtualBucket(seed, profile="s3"))
+
+
+def header(world):
+    return HeadBytes(world.bucket.read("head")).header
+
+
+async def start(world, name, distance_s=0.0, **options):
+    world.bucket.distances_s[name] = distance_s
+    return await world.start(name, **options)
+
+
+async def timed(work):
+    began = true_time()
+    await work
+    return true_time() - began
+
+
+def keep_writing(node, pause_s=0.0, key=None):
+    """Gives the list to which each write's wait is added."""
+    waits, random = [], Random(node.name)
+
+    async def write():
+        for n in itertools.count():
+            waits.append(await timed(node.db.put(key(n) if key else node.name, n)))
+            await asyncio.sleep(pause_s and random.expovariate(1 / pause_s))
+
+    node.spawn(write())
+    return waits
+
+
+def median(waits):
+    return sorted(waits)[len(waits) // 2]
+
+
+@pytest.mark.parametrize("follow", [True, False])
+@pytest.mark.parametrize("distance_s", [0.15, 0.3])
+@pytest.mark.parametrize(("near_writers", "pause_s"), [(1, 0), (1, 0.25), (2, 0), (8, 0), (40, 0)])
+@virtual
+async def test_a_far_writer_beside_busy_near_ones(near_writers, pause_s, distance_s, follow):
+    with s3_world() as world:
+        for n in range(near_writers):
+            keep_writing(await start(world, f"near{n}"), pause_s)
+        far = await start(world, "far", distance_s, follow=follow)
+        for n in range(10):
+            await asyncio.sleep(3)
+            assert await timed(far.db.put("far", n)) < 0.8 + 5 * distance_s
+
+
+@virtual
+async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
+    with s3_world() as world:
+        far = await start(world, "far", 0.2, follow=False)
+
+        async def run_commands(machine):
+            while True:
+                node = await world.start(machine, follow=False)
+                await node.run(node.db.put(machine, 1))
+                await node.run(node.db.close())
+
+        commands = [asyncio.create_task(run_commands(f"near{n}")) for n in range(2)]
+        for n in range(10):
+            await asyncio.sleep(3)
+            assert await timed(far.db.put("far", n)) < 2
+        for task in commands:
+            task.cancel()
+
+
+@virtual
+async def test_scripts_that_vanish_once_their_own_write_is_saved():
+    with s3_world() as world:
+        nodes = [await start(world, f"m{n}") for n in range(24)]
+
+        async def script(node):
+            wait = await timed(node.spawn(node.db.put(node.name, 1)))
+            node.crash()
+            return wait
+
+        assert max(await asyncio.gather(*map(script, nodes))) < 2
+
+
+@pytest.mark.parametrize("near_writers", [1, 8])
+@virtual
+async def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers):
+    with s3_world() as world:
+        near = [keep_writing(await start(world, f"near{n}"), 0.4 * (near_writers - 1)) for n in range(near_writers)]
+        far = [await start(world, f"far{n}", 0.15) for n in range(3)]
+        await asyncio.sleep(60)
+        before = [waits.pop() for waits in near for _ in range(len(waits))]
+        for node in far:
+            keep_writing(node, 4)
+        await asyncio.sleep(60)
+        assert median([wait for waits in near for wait in waits]) < 1.2 * median(before)
+
+
+@virtual
+async def test_a_near_writer_takes_the_role_from_a_far_one():
+    with s3_world() as world:
+        for n in range(5):
+            keep_writing(await start(world, f"far{n}", 0.2))
+        await asyncio.sleep(10)
+        assert header(world).combining.distance_ms > 200
+        waits = keep_writing(await start(world, "near"), 0.5)
+        await asyncio.sleep(10)
+        assert header(world).combining.distance_ms < 50
+        assert median(waits) < 0.2
+
+
+@pytest.mark.parametrize("fate", ["crash", "pause"])
+@virtual
+async def test_a_far_writer_gets_past_a_standing_combiner_that_has_stopped(fate):
+    with s3_world() as world:
+        near, far = await start(world, "near"), await start(world, "far", 0.2)
+        keep_writing(near)
+        await far.db.put("k", 1)
+        await far.db.put("k", 2)
+        assert header(world).combining.holder and header(world).combining.distance_ms < 50
+        getattr(near, fate)()
+        assert await timed(far.db.put("k", 3)) < 2
+        assert await timed(far.db.put("k", 4)) < 0.7
+
+
+@virtual
+async def test_a_standing_combiner_goes_quiet_when_nobody_needs_it():
+    with s3_world() as world:
+        near, far = await start(world, "near"), await start(world, "far", 0.2)
+
+        async def write():
+            for n in range(50):
+                await near.db.put("near", n)
+
+        await asyncio.gather(near.spawn(write()), far.spawn(far.db.put("far", 1)))
+        await asyncio.sleep(Tuning().standing_s + 5)
+        requests = world.bucket.count(prefix=names.INBOX)
+        await asyncio.sleep(60)
+        assert (header(world).combining.holder, world.bucket.count(prefix=names.INBOX)) == (b"", requests)
+
+
+@virtual
+async def test_writers_share_rounds_on_a_store_that_limits_the_writes_of_one_object():
+    with s3_world() as world:
+        written = []
+        world.bucket.on_write = lambda key, _: key == "head" and written.append(true_time())
+        world.bucket.inject(
+            "slow_down", "PUT", "head", when=lambda *_: bool(written) and true_time() - written[-1] < 0.2
+        )
+        waits = [keep_writing(await start(world, f"m{n}")) for n in range(24)]
+        await asyncio.sleep(5)
+        before = sum(map(len, waits))
+        await asyncio.sleep(10)
+        assert sum(map(len, waits)) - before > 400
+
+
+@virtual
+async def test_a_lone_program_that_opens_for_each_write_never_lists():
+    with s3_world() as world:
+        for n in range(30):
+            node = await world.start("lone")
+            await node.run(node.db.put("k", n))
+            await node.run(node.db.close())
+        assert world.bucket.count("LIST", names.inbox_shard(0)) == world.bucket.count("PUT", names.INBOX) == 0
+
+
+@virtual
+async def test_two_steady_writers_cause_few_listings():
+    with s3_world() as world:
+        for name in "writer", "runner":
+            keep_writing(await start(world, name), 0.2)
+        await asyncio.sleep(60)
+        assert world.bucket.count("LIST", names.INBOX) < 3 * 60
+
+
+async def large_transaction(db, _):
+    def copy(tx):
+        for record in tx.scan("old/"):
+            tx.put(f"new/{record.key}", tx.get(record.key).value)
+
+    await db.transact(copy)
+
+
+async def large_commit(db, _):
+    await db.commit(put={f"new/old/{n}": n for n in range(300)} | {"busy/0": "mine"})
+
+
+async def large_import(db, folder):
+    lines = (json.dumps({"key": f"new/old/{n}", "value": n}) for n in range(300))
+    (folder / "records.jsonl").write_text("\n".join(lines))
+    await db.import_file(folder / "records.jsonl")
+
+
+@pytest.mark.parametrize("write", [large_transaction, large_commit, large_import])
+@pytest.mark.parametrize("distance_s", [0, 0.2])
+@pytest.mark.parametrize("others", [1, 12])
+@virtual
+async def test_a_large_write_beside_busy_writers(write, distance_s, others, tmp_path):
+    with s3_world(SMALL_IS_LARGE) as world:
+        large = await start(world, "large", distance_s)
+        await large.db.commit(put={f"old/{n}": n for n in range(300)})
+        large.env.offload_s = 0.5  # so that many rounds pass while it is prepared
+        alone_s = await timed(large.spawn(write(large.db, tmp_path)))
+        await large.run(checkout_of(large.db).commit(build_request(delete_prefix=["new/"])))
+        waits = [keep_writing(await start(world, f"m{n}"), key=lambda n: f"busy/{n % 5}") for n in range(others)]
+        await asyncio.sleep(3)
+        assert await timed(large.spawn(write(large.db, tmp_path))) < 2 * alone_s
+        await asyncio.sleep(3)
+        assert max(map(max, waits)) < 1 + 5 * distance_s
+        assert [record.value async for record in await large.db.scan("new/old/29")] == [29, *range(290, 300)]
+        await large.db.verify()
+
+
+@pytest.mark.parametrize("records", [5, 300])
+@virtual
+async def test_deleting_a_prefix_that_others_keep_writing_under(records):
+    with s3_world(SMALL_IS_LARGE) as world:
+        deleter = await start(world, "deleter", 0.1)
+        await deleter.db.commit(put={f"p/{n}": n for n in range(records)})
+        for n in range(4):
+            keep_writing(await start(world, f"m{n}"), key=lambda count, n=n: f"p/{n}/{count % 3}")
+        await asyncio.sleep(2)
+        deleter.env.offload_s = 0.5
+        decision = await deleter.run(checkout_of(deleter.db).commit(build_request(delete_prefix=["p/"])))
+        assert decision.deleted == records + 12
+        assert all([record.version > decision.commit async for record in await deleter.db.scan("p/")])
+        await deleter.db.verify()
+
+
+@virtual
+async def test_a_large_transaction_still_conflicts_with_a_change_made_while_it_was_prepared():
+    with s3_world(SMALL_IS_LARGE) as world:
+        large, other = await start(world, "large"), await start(world, "other")
+        version = (await large.db.commit(put={f"k{n}": n for n in range(100)})).commit
+        large.env.offload_s = 2
+        writing = large.spawn(large.db.commit(put={"sum": 1}, expect={f"k{n}": version for n in range(100)}))
+        await asyncio.sleep(1.5)
+        await other.db.put("k57", "changed")
+        with pytest.raises(Conflict, match="k57"):
+            await writing
+
+
+@virtual
+async def test_more_writes_at_once_than_fit_in_their_timeout_all_succeed_in_order():
+    with s3_world() as world:
+        node = await start(world, "busy", 0.5, timeout=6)
+        saved = await node.run(gather(node.db.put(f"k{n}", n) for n in range(30_000)))
+        assert [write.commit for write in saved] == list(range(1, 30_001))
+
+
+async def gather(calls):
+    return await asyncio.gather(*calls)
+
+
+@virtual
+async def test_a_slow_transaction_beside_plain_writes_to_its_key():
+    with s3_world() as world:
+        slow, adder = await start(world, "slow"), await start(world, "adder")
+
+        async def add():
+            while True:
+                await adder.db.commit(add={"n": 1})
+                await asyncio.sleep(0.4)
+
+        async def double(tx):
+            value = tx.get("n").value or 0
+            await asyncio.sleep(1)
+            tx.put("n", 2 * value)
+
+        adder.spawn(add())
+        assert await timed(slow.spawn(slow.db.transact(double))) < 8
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_write_is_decided_within_its_bound_in_a_random_fleet(seed):
+    assert longest_wait(seed).share_of_bound < 1
