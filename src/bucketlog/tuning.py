@@ -9,7 +9,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     proposal_lifetime_s: float = 60.0  # combiners ignore older posts
     attachment_bytes: int = 64 << 10  # larger commits are uploaded first and referred to
     large_keys: int = 2000  # a commit that reads or writes more is judged ahead, and takes a round of its own
-    standing_s: float = 0.35  # how long a combiner listens for the bell after the last post
+    standing_s: float = 60.0  # how long a combiner listens for the bell after the last post
     seal_bytes: int = 32 << 10  # unsealed rounds in `head` before they are copied to a segment
     inline_min_bytes: int = 16 << 10  # sealed rounds stay in `head` up to this size,
     inline_recent_s: float = 4.0  # or while they are this young,
