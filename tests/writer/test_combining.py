@@ -181,7 +181,7 @@ async def test_an_unforeseen_fault_ends_the_writes_and_the_listing(monkeypatch):
         a = await world.start("a", follow=False)
         await a.db.put("k", 1)
         head = HeadBytes(world.bucket.read("head")).whole()
-        world.bucket.write("head", replace(head, combining=CombinerInfo(b"gone")).encode())
+        world.bucket.write("head", replace(head, combining=CombinerInfo(b"gone", 5)).encode())
         await a.db.put("k", 2)  # which takes the role over
         await asyncio.sleep(0.05)
         assert a.db.is_combining

@@ -15,10 +15,9 @@ from bucketlog.protocol.proposals import Proposal
 from bucketlog.tasks import Signal
 from bucketlog.writer.bell import Bell
 from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.pacing import KEEP_ALIVE_S, UNCOUNTED_CROWD, crowd_delay_s
+from bucketlog.writer.pacing import KEEP_ALIVE_S, LEAST_CROWD, UNCOUNTED_CROWD, crowd_delay_s
 
 _LONGEST_FAILURE_S = 3.0
-_LEAST_CROWD = 3  # two writers are served as well by the bell, and with few listings
 _UNCOUNTED_S = 0.2
 _FIRST_COUNT_S = 1.0
 _LARGEST_GUESS = 1400
@@ -43,7 +42,7 @@ class Combiner:
     def note_head(self, info: CombinerInfo) -> None:
         if info.combiner and not self._info.combiner:
             self._named_at = self._crowded_at = self._swapped_at = self._env.now()
-            self._inherited_crowd = info.crowd if info.crowd > _LEAST_CROWD else 0
+            self._inherited_crowd = info.crowd if info.crowd > LEAST_CROWD else 0
         if info != self._info:
             self._info = info
             self.inbox.expect(info)
@@ -80,7 +79,7 @@ class Combiner:
         if has_own_writes:
             inbox.note_writer(self._id)
         crowd, distance_ms = inbox.crowd(poll_s), round(1000 * self._client.distance_s)
-        if crowd >= _LEAST_CROWD or is_outraced:
+        if crowd >= LEAST_CROWD or is_outraced:
             self._crowded_at = now
         # A writer needs a poll and a post, and we a listing, before it is heard from again.
         turn_s = max(KEEP_ALIVE_S, 4 * self._client.latency_s) + crowd_delay_s(crowd, poll_s)

@@ -9,6 +9,7 @@ from bucketlog.protocol.head import CombinerInfo
 KEEP_ALIVE_S: Final = 0.35  # a named combiner starts a round at least this often
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is posted again
 UNCOUNTED_CROWD: Final = 250  # assumed while a new combiner gives a crowd of 0
+LEAST_CROWD: Final = 3  # for a combiner to be named: two writers are served as well by the bell, with few listings
 ROUNDS_PER_S: Final = 14  # of a busy log at S3's latency
 
 _READS_PER_S: Final = 5250  # a little under one S3 partition's limit

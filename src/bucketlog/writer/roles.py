@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.proposals import Post
-from bucketlog.writer.pacing import is_clearly_nearer
+from bucketlog.writer.pacing import LEAST_CROWD, is_clearly_nearer
 
 
 class Role(enum.Enum):
@@ -38,7 +38,7 @@ class Swapper(Struct, frozen=True, kw_only=True):
     is_staying: bool  # it follows the log, and so is likely to be there for the next ring
     is_on_a_run: bool  # it made the last round too
     has_posted: bool  # and nobody has answered
-    has_heard_others: bool  # who are still waiting
+    others: int  # the writers whom it has heard to be waiting
 
     def info_after(self, info: CombinerInfo, is_recent: bool, guest: Post | None) -> CombinerInfo:
         """What its round should tell the writers, given what the last one did. `guest` has asked for a turn."""
@@ -50,12 +50,14 @@ class Swapper(Struct, frozen=True, kw_only=True):
         if info.combiner == self.id:  # a guest hands back
             return replace(info, combiner=info.holder if info.crowd else b"", turn_ms=0)
         if info.combiner:  # a takeover
-            return replace(standing, combiner=self.id, crowd=info.crowd) if is_recent else CombinerInfo()
-        if self.has_heard_others and self.is_on_a_run:  # it would outrace any other holder
+            if is_recent and max(info.crowd, self.others + 1) >= LEAST_CROWD:
+                return replace(standing, combiner=self.id, crowd=info.crowd)
+            return standing if is_recent and self.is_staying else CombinerInfo()
+        if self.others and self.is_on_a_run:  # it would outrace any other holder
             return standing
-        is_better = is_clearly_nearer(self.distance_s, info.distance_ms) and (self.is_staying or self.has_heard_others)
+        is_better = is_clearly_nearer(self.distance_s, info.distance_ms) and (self.is_staying or self.others)
         if info.holder and not (self.has_posted or is_better):
-            return replace(info, combiner=info.holder) if self.has_heard_others else info
-        if self.has_heard_others:
+            return replace(info, combiner=info.holder) if self.others else info
+        if self.others:
             return replace(standing, combiner=self.id)
         return standing if self.is_staying and (info.holder or self.has_posted) else CombinerInfo()

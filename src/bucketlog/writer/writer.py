@@ -260,7 +260,7 @@ class Writer:
             is_staying=self.is_staying,
             is_on_a_run=is_on_a_run,
             has_posted=has_posted,
-            has_heard_others=heard is not None or len(posted) > len(writes),
+            others=max(heard is not None, len(posted) - len(writes) * has_posted),
         )
         is_recent = self._client.time() - at.time < 2 * _LINGER_S + info.turn_ms / 1000
         guest = guest if guest and guest.writer not in (self._id, info.combiner) else None

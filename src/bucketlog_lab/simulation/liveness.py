@@ -1,10 +1,10 @@
 """Checks that on a healthy store every write is decided in time, whoever else is writing and from wherever."""
 
 import asyncio
-import itertools
 from random import Random
 from typing import NamedTuple
 
+from bucketlog.api.database import checkout_of
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.loop import run, true_time
@@ -23,9 +23,9 @@ class Wait(NamedTuple):
     writer: str
 
 
-def bound_s(furthest_s: float, is_large: bool) -> float:
+def bound_s(furthest_s: float, is_large: bool, dead_combiners: int) -> float:
     """Given the round trip of the furthest writer, which may have had the combiner's role."""
-    return (3.0 + 12 * furthest_s) * (2 if is_large else 1)
+    return (3.0 + 12 * furthest_s) * (2 if is_large else 1) + (1.5 + 5 * furthest_s) * max(0, dead_combiners - 1)
 
 
 def longest_wait(seed: int) -> Wait:
@@ -41,28 +41,35 @@ async def _longest_wait(seed: int) -> Wait:
             world.bucket.distances_s[name] = random.choice(_DISTANCES_S)
             node = await world.start(name, follow=False)
             await node.run(node.db.close())
-        end_at = true_time() + _SECONDS
-        waits = await asyncio.gather(*(_keep_writing(world, name, Random(random.random()), end_at) for name in names))
+        fleet = _Fleet(world)
+        waits = await asyncio.gather(*(fleet.keep_writing(name, Random(random.random())) for name in names))
         return max(waits)
 
 
-async def _keep_writing(world: World, name: str, random: Random, end_at: float) -> Wait:
-    rest_s, ending, longest_s = random.choice(_RESTS_S), random.choice(_ENDINGS), 0.0
-    keys = 2 * _LARGE_KEYS if rest_s > 1 and random.random() < 0.5 else 1
-    node: Node | None = None
-    for count in itertools.count():
-        node = node or await world.start(name, follow=ending != "closes", timeout=120)
-        began_at = true_time()
-        await node.run(node.db.commit(put={f"{name}/{key}": count for key in range(keys)}, add={"count": 1}))
-        longest_s = max(longest_s, true_time() - began_at)
-        if ending == "closes":
-            await node.run(node.db.close())
-        elif ending == "vanishes":
-            node.crash()
-        node = node if ending == "stays" else None
-        await asyncio.sleep(random.expovariate(1) * rest_s)
-        if true_time() >= end_at:
-            break
-    distances_s = world.bucket.distances_s
-    writer = f"{name}, {distances_s[name]} s away, {keys} keys, rests {rest_s} s, {ending}"
-    return Wait(longest_s / bound_s(max(distances_s.values()), keys > _LARGE_KEYS), longest_s, writer)
+class _Fleet:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._end_at = true_time() + _SECONDS
+        self._dead_combiners = 0
+
+    async def keep_writing(self, name: str, random: Random) -> Wait:
+        rest_s, ending, distances_s = random.choice(_RESTS_S), random.choice(_ENDINGS), self._world.bucket.distances_s
+        keys = 2 * _LARGE_KEYS if rest_s > 1 and random.random() < 0.5 else 1
+        writer = f"{name}, {distances_s[name]} s away, {keys} keys, rests {rest_s} s, {ending}"
+        node: Node | None = None
+        waits: list[Wait] = []
+        while true_time() < self._end_at:
+            node = node or await self._world.start(name, follow=ending != "closes", timeout=120)
+            began_at, dead_before = true_time(), self._dead_combiners
+            await node.run(node.db.commit(put={f"{name}/{key}": len(waits) for key in range(keys)}, add={"count": 1}))
+            dead = 1 + self._dead_combiners - dead_before  # one may have died before the write began
+            seconds = true_time() - began_at
+            waits.append(Wait(seconds / bound_s(max(distances_s.values()), keys > _LARGE_KEYS, dead), seconds, writer))
+            if ending == "closes":
+                await node.run(node.db.close())
+            elif ending == "vanishes":
+                self._dead_combiners += checkout_of(node.db).health.has_role
+                node.crash()
+            node = node if ending == "stays" else None
+            await asyncio.sleep(random.expovariate(1) * rest_s)
+        return max(waits)
