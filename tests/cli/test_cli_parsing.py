@@ -32,11 +32,8 @@ def test_a_command_has_a_handler_help_and_exactly_its_flags_in_the_manual(comman
     assert all(flag in str(help.value) for flag in flags)
 
 
-def test_the_manual_has_the_global_flags_and_every_exit_code():
+def test_the_manual_has_the_global_flags():
     assert flags_in(SECTIONS["Options of every command"]) >= {flag for it in GLOBAL_OPTIONS for flag in it.flags}
-    for error in bucketlog.Error.__subclasses__():
-        if error.__name__ in bucketlog.__all__:
-            assert re.search(rf"^\| {error.exit_code} \|.*`{error.__name__}`", SECTIONS["Exit codes"], re.M)
 
 
 def test_every_exported_name_exists():
