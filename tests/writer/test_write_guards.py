@@ -109,7 +109,7 @@ async def test_a_write_that_was_in_doubt_when_its_work_was_suspended_is_saved_on
         await b.db.put("grant", "second")
         decision = await adding
         record = await b.db.get("n")
-        assert (record.value, record.version) == (1, decision.commit)
+        assert (record.value, record.version, decision.totals) == (1, decision.commit, {b"n": b"1"})
 
 
 # Endings

@@ -92,6 +92,8 @@ class Writes(_Blocking):
 
     put = _blocking(AsyncWrites.put)
     delete = _blocking(AsyncWrites.delete)
+    patch = _blocking(AsyncWrites.patch)
+    add = _blocking(AsyncWrites.add)
     commit = _blocking(AsyncWrites.commit)
     outcome = _blocking(AsyncWrites.outcome)
 

@@ -6,6 +6,7 @@ from typing import Any, Literal, Self
 from msgspec import Struct
 
 from bucketlog.protocol import position as log_position
+from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 
@@ -32,15 +33,21 @@ class Record(Struct, frozen=True, gc=False):
         return self
 
 
-class Saved(Struct, frozen=True):
+class Saved(Struct, frozen=True, omit_defaults=True):
     """A write that is in the bucket."""
 
     commit: int
     lineage: str
+    totals: dict[str, Any] = {}  # what each key in `add` came to
+    deleted: int | None = None  # how many records were under `delete_prefix`, if it was given
 
     @classmethod
-    def of(cls, decision: Decision) -> "Saved":
-        return cls(decision.commit, decision.lineage.hex())
+    def of(cls, decision: Decision, has_prefixes: bool = False) -> "Saved":
+        totals = {key.decode(): decode_value(total) for key, total in decision.totals.items()}
+        return cls(decision.commit, decision.lineage.hex(), totals, decision.deleted if has_prefixes else None)
+
+    def __hash__(self) -> int:
+        return hash(self.commit)
 
 
 class Transacted(Struct, frozen=True):

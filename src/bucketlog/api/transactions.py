@@ -11,6 +11,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value
+from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers
 from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import Writes
@@ -72,13 +73,18 @@ class Transaction:
         """Delete a record, if there is one, when the transaction commits."""
         self._writes[encode_key(key)] = None
 
-    def add(self, key: str, amount: float | Decimal) -> None:
-        """Add to a number, exactly; an absent key counts as 0."""
+    def add(self, key: str, amount: float | Decimal) -> Any:
+        """Add to a number, exactly, and give the total. An absent key counts as 0."""
         encoded, record = documents.encode_amount(key, amount), self.get(key)
         total = add_numbers(encode_value(record.value, key) if record.exists else b"0", encoded)
         if total is None:
             raise Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
         self._writes[encode_key(key)] = total
+        return decode_value(total)
+
+    def patch(self, key: str, fields: object) -> None:
+        """Merge fields into a record, as `db.patch` does."""
+        self.put(key, decode_value(merge_patch(encode_value(self.get(key).value, key), encode_value(fields, key))))
 
     def submit(
         self,

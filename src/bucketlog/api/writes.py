@@ -1,6 +1,7 @@
 """The writes, which a database and a lease both offer."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
@@ -43,18 +44,55 @@ class AsyncWrites:
         """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
         return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
 
+    async def patch(self, key: str, fields: object, *, if_version: int | None = None, message: str = "") -> Saved:
+        """Merge fields into a record, as RFC 7386 says: None removes one. Patches do not conflict with one another."""
+        expect = _expect(key, if_version)
+        return await self.commit(patch={key: fields}, expect=expect, message=message)
+
+    async def add(
+        self,
+        key: str,
+        amount: float | Decimal = 1,
+        *,
+        at_least: float | Decimal | None = None,
+        at_most: float | Decimal | None = None,
+        message: str = "",
+    ) -> Any:
+        """Add to a number, from 0 if it is absent, and give the total. Raises `Conflict` if that is out of bounds."""
+        encode_key(key)
+        low, high = (None if bound is None else {key: bound} for bound in (at_least, at_most))
+        return (await self.commit(add={key: amount}, at_least=low, at_most=high, message=message)).totals[key]
+
     async def commit(
         self,
         *,
         put: Mapping[str, object] | None = None,
         delete: Iterable[str] | None = None,
         expect: Mapping[str, int] | None = None,
-        add: Mapping[str, float] | None = None,
+        add: Mapping[str, float | Decimal] | None = None,
+        patch: Mapping[str, object] | None = None,
+        at_least: Mapping[str, float | Decimal] | None = None,
+        at_most: Mapping[str, float | Decimal] | None = None,
+        delete_prefix: Iterable[str] | None = None,
         submit: "Iterable[Submission] | None" = None,
         message: str = "",
     ) -> Saved:
-        """One atomic commit, if every key in `expect` has that version (0 for absent). It may submit jobs too."""
-        request = build_request(put, delete, expect, add, message)
+        """One atomic commit, if every key in `expect` has that version (0 for absent). It may submit jobs too.
+
+        `delete_prefix`, `add` and `patch` work on whatever the records are at the commit's place in the order, and the
+        prefixes go first. `at_least` and `at_most` bound numbers as they are after all of its changes.
+        """
+        request = build_request(
+            put,
+            delete,
+            expect,
+            add,
+            message,
+            patch=patch,
+            at_least=at_least,
+            at_most=at_most,
+            delete_prefix=delete_prefix,
+        )
         if submit is None:
             return await self._save(request)
         from bucketlog.jobs.submit import prepare, save_with
@@ -79,7 +117,7 @@ class AsyncWrites:
         return ambient_fences(self._checkout)
 
     async def _save(self, request: Request) -> Saved:
-        return Saved.of(await self._checkout.commit(request, self._fences()))
+        return Saved.of(await self._checkout.commit(request, self._fences()), bool(request.prefixes))
 
 
 def _expect(key: str, version: int | None) -> dict[str, int] | None:

@@ -11,8 +11,8 @@ from bucketlog.api.opening import open_async
 from bucketlog.api.results import Position, Record
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.cli import text
-from bucketlog.cli.console import Console
-from bucketlog.errors import Unavailable
+from bucketlog.cli.console import STDIN, Console
+from bucketlog.errors import Error, Unavailable
 
 ABSENT = 3
 TIMED_OUT = 11
@@ -79,6 +79,16 @@ class Session:
             raise Unavailable(f"{error} {_OFFLINE_ADVICE}") from error
         finally:
             timer.cancel()
+
+    @property
+    def would_ask(self) -> bool:
+        """Whether there is someone to ask before something is removed, who has not answered already."""
+        return not (self.args.yes or self.args.dry_run) and os.isatty(STDIN)
+
+    def require_consent(self, action: str, explanation: str) -> None:
+        """With no terminal, only `--yes` will do."""
+        if not self.args.yes and not self.console.confirm(action, explanation):
+            raise Error("Nothing was changed.")
 
     def place(self, commit: int) -> str:
         return f"commit {commit}{' (offline: the bucket may have later commits)' if self.is_offline else ''}"

@@ -153,6 +153,14 @@ def require_commit_size(records: int, size: int) -> None:
         )
 
 
+def require_deletable(records: int, prefix: str) -> None:
+    if records > MAX_COMMIT_RECORDS:
+        raise InvalidInput(
+            f"More than {MAX_COMMIT_RECORDS:,} keys start with {prefix!r}, which is the most that one commit can "
+            "delete. Nothing was deleted: use several longer prefixes."
+        )
+
+
 def is_number(value: object) -> TypeGuard[float]:
     """Python counts `True` as one, and JSON does not."""
     return isinstance(value, int | float) and not isinstance(value, bool)

@@ -12,11 +12,11 @@ from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Decision, Frame, Verdict, attachment_payload, encode_attachment, inline_writes
+from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
-from bucketlog.protocol.records import Writes, show_key
+from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import retrieve_failure, run_all, stop
@@ -71,7 +71,18 @@ class Committer:
                     except HistoryGone:
                         raise error from None
                     if decision and decision.verdict <= Verdict.EDITED:
-                        return decision
+                        return await self._with_logged_effects(decision, request, error)
+
+    async def _with_logged_effects(self, decision: Decision, request: Request, doubt: OutcomeUnknown) -> Decision:
+        if not (request.adds or request.prefixes):
+            return decision
+        try:
+            [[frame]] = [frames async for frames in self._replica.rounds(decision.round - 1, decision.round)]
+            changes = await self._replica.changes_in(frame)
+        except Error:  # which would pass for "nothing was written"
+            raise doubt from None
+        rows = zip(changes.keys, changes.values, changes.versions, strict=True)
+        return _with_effects(decision, request, {key: value for key, value, at in rows if at == decision.commit})
 
     async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
         """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
@@ -180,7 +191,7 @@ class Committer:
             else:
                 decision = await self._commit(request, fences, timeout_s)
         if decision.verdict > Verdict.EDITED:
-            raise _refusal(decision)
+            raise _refusal(decision, request)
         return decision
 
     async def _commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
@@ -207,8 +218,10 @@ class Committer:
                 is_large = True
             elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
                 is_first = False  # the reset may have come before the call
+            elif decision.verdict is Verdict.COMMITTED and write.decided_in and (request.adds or request.prefixes):
+                return _with_effects(decision, request, inline_writes(write.decided_in, decision.commit), large)
             elif decision.verdict is not Verdict.COLLECTED:
-                return _with_effects(decision, request, write.decided_in, large)
+                return decision
 
     async def _prepare(self, request: Request, fences: Sequence[Fence], timeout_s: float, is_large: bool) -> Write:
         """Upload its writes if they are many, and judge it ahead if it is large."""
@@ -289,19 +302,21 @@ class _NeverDecided(Error):
     pass
 
 
-def _with_effects(decision: Decision, request: Request, frame: Frame | None, large: LargeWrite | None) -> Decision:
+def _with_effects(
+    decision: Decision, request: Request, written: dict[bytes, bytes | None], large: LargeWrite | None = None
+) -> Decision:
     """Only the round says what an add came to, and what lay under a prefix."""
-    if decision.verdict is not Verdict.COMMITTED or not (request.adds or request.prefixes) or not frame:
-        return decision
-    written, named = inline_writes(frame, decision.commit), set(request.writes.keys)
+    named = set(request.writes.keys)
     deleted = sum(value is None and key not in named for key, value in written.items())
     deleted += large.deleted if isinstance(large, LargeCommit) else 0
     return replace(decision, totals={key: written[key] for key, _ in request.adds}, deleted=deleted)
 
 
-def _refusal(decision: Decision) -> Error:
+def _refusal(decision: Decision, request: Request) -> Error:
     key = None if decision.key is None else show_key(decision.key)
     match decision.verdict:
+        case Verdict.CONFLICT if decision.key and (faults := _faults(decision.key, request)):
+            return Conflict(f"{key!r} {faults}, so nothing was written.", key)
         case Verdict.CONFLICT if key is not None:
             return Conflict(f"{key!r} is not as expected, so nothing was written. Read it again and retry.", key)
         case Verdict.CONFLICT:
@@ -314,3 +329,12 @@ def _refusal(decision: Decision) -> Error:
             return Conflict(f"{key!r} does not hold a number to add to or bound, so nothing was written.", key)
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
+
+
+def _faults(key: bytes, request: Request) -> str:
+    """The log names only the key, so this gives each rule on it that may have failed. Empty if it is only expected."""
+    faults = [f"would be below {bound.decode()}" for bounded, bound in request.at_least if bounded == key]
+    faults += [f"would be above {bound.decode()}" for bounded, bound in request.at_most if bounded == key]
+    faults += [f"would have over {MAX_VALUE_BYTES:,} bytes" for patched, _ in request.patches if patched == key]
+    expected = ["is not as expected" for expected, _ in request.expect if faults and expected == key]
+    return " or ".join(expected + faults)

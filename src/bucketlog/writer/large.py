@@ -12,9 +12,9 @@ from itertools import islice
 from typing import NamedTuple, Protocol
 
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.errors import Corrupt, HistoryGone, InvalidInput, Unavailable
+from bucketlog.errors import Corrupt, HistoryGone, Unavailable
 from bucketlog.local.copy import LocalCopy, LocalView
-from bucketlog.protocol.documents import MAX_COMMIT_RECORDS
+from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_deletable
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame, attachment_payload, attachment_writes
 from bucketlog.protocol.index import Index
@@ -97,11 +97,7 @@ def keys_under(request: Request, view: LocalView) -> list[bytes]:
     for prefix in request.prefixes:
         rows = islice(view.scan(prefix, prefix_end(prefix)), MAX_COMMIT_RECORDS + 1)
         doomed.update((key, None) for key, _, _ in rows)
-        if len(doomed) > MAX_COMMIT_RECORDS:
-            raise InvalidInput(
-                f"More than {MAX_COMMIT_RECORDS:,} keys start with {show_key(prefix)!r}, which is the most that one "
-                "commit can delete. Nothing was deleted: use several longer prefixes."
-            )
+        require_deletable(len(doomed), show_key(prefix))
     named = {*request.writes.keys, *(key for key, _ in request.adds + request.patches)} if doomed else ()
     return [key for key in doomed if key not in named]
 

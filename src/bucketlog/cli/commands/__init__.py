@@ -33,6 +33,8 @@ GROUPS = {
         Command("get", "reads.get", "Print a record's value; exit 3 if it is absent"),
         Command("scan", "reads.scan", "Print records in key order"),
         Command("put", "writes.put", "Write a record"),
+        Command("patch", "writes.patch", "Change some fields of a record"),
+        Command("add", "writes.add", "Add to a number, and print the total"),
         Command("del", "writes.delete", "Delete a record, or every record with a prefix"),
         Command("txn", "writes.txn", "Make one atomic commit from a document on standard input"),
         Command("outcome", "writes.outcome", "Settle a write whose outcome was unknown"),

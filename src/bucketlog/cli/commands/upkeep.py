@@ -1,17 +1,12 @@
 """`snapshot`, `gc`, `verify`, `rewind` and `recover`."""
 
-import os
-
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import recover_async
 from bucketlog.cli import text
-from bucketlog.cli.console import STDIN
-from bucketlog.cli.options import DRY_RUN, MESSAGE, Option, span, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
-from bucketlog.errors import Error, InvalidInput
+from bucketlog.errors import InvalidInput
 from bucketlog.snapshots.reports import spell_span
-
-_YES = Option("-y --yes", "do not ask first")
 
 
 @takes(Option("--full", "upload every part afresh, which replaces a damaged one"))
@@ -30,14 +25,14 @@ async def snapshot(session: Session) -> None:
     DRY_RUN,
     Option("--keep-history TIME", "keep this much history, such as 7d, instead of the store's setting", type=span),
     Option("--remember", "make --keep-history the store's setting"),
-    _YES,
+    YES,
 )
 async def collect(session: Session) -> None:
     args = session.args
     if args.remember and args.keep_history is None:
         raise InvalidInput("--remember needs --keep-history, to say how much history the store should keep.")
     async with session.open() as db:
-        if args.keep_history is not None and not (args.dry_run or args.yes) and os.isatty(STDIN):
+        if args.keep_history is not None and session.would_ask:
             await _ask_before_dropping(session, db)
         result = await db.gc(dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember)
         (session.console.result if args.dry_run else session.console.done)(
@@ -59,7 +54,7 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
     if args.remember:
         losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
     if losses:
-        _require_consent(session, "Drop it", " ".join(losses))
+        session.require_consent("Drop it", " ".join(losses))
 
 
 @takes(Option("--bucket", "download and check every object in the bucket instead"))
@@ -76,15 +71,14 @@ async def verify(session: Session) -> None:
         session.console.done(result, summary)
 
 
-@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), MESSAGE, _YES)
+@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), MESSAGE, YES)
 async def rewind(session: Session) -> None:
     args = session.args
     async with session.open() as db:
         now = await db.sync()
         if args.to > now.commit:
             raise InvalidInput(f"There is no commit {args.to}: the log ends at {now.commit}. See `bucketlog log`.")
-        _require_consent(
-            session,
+        session.require_consent(
             "Rewind",
             f"This puts every record of {checkout_of(db).bucket.url} back as it was at commit {args.to}, for every "
             f"checkout, undoing {text.counted(now.commit - args.to, 'commit')}.",
@@ -95,7 +89,7 @@ async def rewind(session: Session) -> None:
         )
 
 
-@takes(DRY_RUN, MESSAGE, _YES)
+@takes(DRY_RUN, MESSAGE, YES)
 async def recover(session: Session) -> None:
     args = session.args
     if args.dry_run or not args.yes:
@@ -103,7 +97,7 @@ async def recover(session: Session) -> None:
         if args.dry_run:
             session.console.result(plan, *plan.finding.splitlines())
             return
-        _require_consent(session, "Recover", plan.finding)
+        session.require_consent("Recover", plan.finding)
     session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
     done = await recover_async(args.directory, message=args.message, timeout=session.timeout_s)
     if args.yes:  # nobody has been told yet what may be lost
@@ -113,8 +107,3 @@ async def recover(session: Session) -> None:
         f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}.",
         *([f"The head that it replaced is kept in the bucket as {done.replaced_head}."] if done.replaced_head else []),
     )
-
-
-def _require_consent(session: Session, action: str, explanation: str) -> None:
-    if not session.args.yes and not session.console.confirm(action, explanation):
-        raise Error("Nothing was changed.")

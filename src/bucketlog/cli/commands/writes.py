@@ -1,13 +1,13 @@
-"""`put`, `del`, `txn` and `outcome`."""
+"""`put`, `patch`, `add`, `del`, `txn` and `outcome`."""
 
 import codecs
 import os
 
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Saved
-from bucketlog.api.transactions import Transaction
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
-from bucketlog.cli.options import KEY, MESSAGE, Option, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, KEY, MESSAGE, YES, Option, takes, whole_number
 from bucketlog.cli.session import ABSENT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol import documents
@@ -28,7 +28,7 @@ _IF_VERSION = Option("--if-version N", "only if the record has this version", ty
 async def put(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
-        source = _read_input(session, "the value") if args.value == "-" else _as_text(os.fsencode(args.value))
+        source = _given(session, args.value, "the value")
         value = source if args.string else _parse_value(source)
         saved = await db.put(
             args.key, value, if_version=args.if_version, if_absent=args.if_absent, message=args.message
@@ -38,42 +38,74 @@ async def put(session: Session) -> None:
 
 @takes(
     KEY,
+    Option("FIELDS", "JSON with the fields to set, with null for those to remove, or - for standard input"),
+    _IF_VERSION,
+    MESSAGE,
+    example="""bucketlog patch builds/api/17 '{"ok": false, "url": null}'""",
+)
+async def patch(session: Session) -> None:
+    args = session.args
+    async with session.open_to_write() as db:
+        fields = documents.parse_json(_given(session, args.fields, "the patch"), "The patch")
+        _report(session, await db.patch(args.key, fields, if_version=args.if_version, message=args.message))
+
+
+@takes(
+    KEY,
+    Option("[AMOUNT]", "a number, which may be negative; 1", default="1"),
+    Option("--at-least N", "only if the total is N or more"),
+    Option("--at-most N", "only if the total is N or less"),
+    MESSAGE,
+    example="bucketlog add stock/apples -3 --at-least 0",
+)
+async def add(session: Session) -> None:
+    args = session.args
+    amount, low, high = (
+        None if number is None else {args.key: documents.parse_json(os.fsencode(number), f"The number {number!r}")}
+        for number in (args.amount, args.at_least, args.at_most)
+    )
+    async with session.open_to_write() as db:
+        saved = await db.commit(add=amount, at_least=low, at_most=high, message=args.message)
+        session.console.done(saved, text.to_json(saved.totals[args.key]).decode(), even_if_quiet=True)
+        session.console.note(f"Saved as commit {saved.commit}.")
+
+
+@takes(
+    KEY,
     _IF_VERSION,
     Option("--prefix", "delete every key that starts with KEY, in one commit", excludes="condition"),
+    DRY_RUN,
+    YES,
     MESSAGE,
 )
 async def delete(session: Session) -> None:
     args = session.args
-    if args.prefix:
-        await _delete_prefix(session, args.key)
-        return
+    if args.dry_run and not args.prefix:
+        raise InvalidInput("--dry-run needs --prefix. To see one record, use `bucketlog get`.")
     async with session.open_to_write() as db:
-        _report(session, await db.delete(args.key, if_version=args.if_version, message=args.message))
+        if args.prefix:
+            await _delete_prefix(session, db, args.key)
+        else:
+            _report(session, await db.delete(args.key, if_version=args.if_version, message=args.message))
 
 
-async def _delete_prefix(session: Session, prefix: str) -> None:
-    if not prefix:  # more often an unset variable than a wish
-        raise InvalidInput("An empty prefix would delete every record. To mean that, use `bucketlog rewind --to 0`.")
-    deleted = 0
-
-    def delete_all(transaction: Transaction) -> None:
-        nonlocal deleted
-        keys = [record.key for record in transaction.scan(prefix, limit=documents.MAX_COMMIT_RECORDS + 1)]
-        if (deleted := len(keys)) > documents.MAX_COMMIT_RECORDS:
-            raise InvalidInput(
-                f"More than {documents.MAX_COMMIT_RECORDS:,} keys start with {prefix!r}, which is the most that one "
-                "commit can delete. Nothing was deleted: use several longer prefixes."
-            )
-        for key in keys:
-            transaction.delete(key)
-
-    async with session.open_to_write() as db:
-        saved = await db.transact(delete_all, message=session.args.message)
-        commit = saved.commit or saved.read_at
-        summary = f"Deleted {text.counted(deleted, 'record')} in commit {commit}."
-        if not deleted:
-            summary = f"No key starts with {prefix!r} at commit {commit}, so nothing was deleted."
-        session.console.done({"commit": commit, "lineage": saved.lineage, "deleted": deleted}, summary)
+async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> None:
+    args, console = session.args, session.console
+    documents.build_request(delete_prefix=[prefix])  # refuse a bad one before asking about it
+    found = await db.scan(prefix, limit=documents.MAX_COMMIT_RECORDS + 1 if args.dry_run or session.would_ask else 1)
+    documents.require_deletable(count := found.count(), prefix)
+    doomed = f"{text.counted(count, 'record')} under {prefix!r}"
+    result = {"commit": found.commit, "lineage": found.lineage, "deleted": count, "dry_run": args.dry_run}
+    if args.dry_run:
+        console.result(result, f"Would delete {doomed}, as of commit {found.commit}.")
+    elif not count:
+        console.done(result, f"No key starts with {prefix!r} at commit {found.commit}, so nothing was deleted.")
+    else:
+        if session.would_ask:
+            session.require_consent("Delete", f"This deletes {doomed} from {checkout_of(db).bucket.url}, for everyone.")
+        saved = await db.commit(delete_prefix=[prefix], message=args.message)
+        result |= {"commit": saved.commit, "lineage": saved.lineage, "deleted": saved.deleted}
+        console.done(result, f"Deleted {text.counted(saved.deleted or 0, 'record')} in commit {saved.commit}.")
 
 
 @takes(
@@ -100,7 +132,14 @@ async def outcome(session: Session) -> int:
 
 
 def _report(session: Session, saved: Saved) -> None:
-    session.console.done(saved, f"Saved as commit {saved.commit}.")
+    deleted = "" if saved.deleted is None else f", deleting {text.counted(saved.deleted, 'record')} by prefix"
+    session.console.done(saved, f"Saved as commit {saved.commit}{deleted}.")
+    for key, total in saved.totals.items():
+        session.console.note(f"{text.show_key(key)} is now {text.to_json(total).decode()}.")
+
+
+def _given(session: Session, word: str, what: str) -> str:
+    return _read_input(session, what) if word == "-" else _as_text(os.fsencode(word))
 
 
 def _read_input(session: Session, what: str) -> str:
