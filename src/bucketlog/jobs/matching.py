@@ -9,7 +9,8 @@ in after a delay that grows with its depth, and its claim removes the slots that
 
 import math
 from collections.abc import Collection, Iterable, Iterator
-from itertools import islice
+from itertools import compress, islice
+from operator import itemgetter
 from typing import Final
 
 from msgspec import Struct
@@ -19,6 +20,8 @@ from bucketlog.jobs.keys import runner_of
 
 _MOST_EVICTIONS: Final = 500
 _OVERDUE_PATIENCES: Final = 8
+
+_Jobs = list[tuple[bytes, Waiting]]
 
 
 class Offer(Struct, frozen=True):
@@ -41,17 +44,36 @@ class ClaimTiming(Struct, frozen=True):
         return -math.inf
 
 
-def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> list[Offer]:
-    """What my slots should claim. `luck` is uniform in [0, 1)."""
-    jobs = list(islice(board.due_jobs(), len(board.slots)))
-    wanted = sum(slot in board.slots for slot in mine) if jobs else 0
+def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> tuple[list[Offer], float]:
+    """What my slots in line should claim, and when to ask again if nothing changes. `luck` is uniform in [0, 1).
+
+    The whole fleet asks this at each change. So until some slot may have let its turn pass, it looks no further down
+    the line than the jobs reach.
+    """
+    if not mine or not (jobs := list(islice(board.due_jobs(), len(board.slots)))):
+        return [], math.inf
+    _, first_idle_since = next(iter(board.slots.values()))
+    first_turn_at = max(first_idle_since, board.first_due_since, timing.in_touch_since) + timing.patience_s
+    if timing.now >= first_turn_at:
+        return _walk_line(board, jobs, mine, timing, luck), math.inf
+    front = list(islice(board.slots.values(), len(jobs)))
+    if all(board.capabilities_of(hash) is board.capabilities for hash in set(map(itemgetter(0), front))):
+        pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
+        return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
+    return _walk_line(board, jobs, mine, timing, luck, is_early=True), first_turn_at
+
+
+def _walk_line(
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, luck: float, *, is_early: bool = False
+) -> list[Offer]:
+    wanted = len(mine)
     found: list[Offer] = []
     matched: dict[int, tuple[bytes, float]] = {}  # by job: its slot, and since when it has been that slot's turn
     spares: dict[int, list[bytes]] = {}
     overdue: list[bytes] = []
     choices: dict[bytes, Iterator[int]] = {}
     for slot, (capabilities, idle_since) in board.slots.items():
-        if len(found) == wanted:
+        if len(found) == wanted or (is_early and len(matched) == len(jobs)):
             break
         if capabilities not in choices:
             choices[capabilities] = _choices(board, capabilities, jobs, matched)
@@ -78,7 +100,7 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: flo
     return found
 
 
-def _choices(board: Board, hash: bytes, jobs: list[tuple[bytes, Waiting]], matched: Collection[int]) -> Iterator[int]:
+def _choices(board: Board, hash: bytes, jobs: _Jobs, matched: Collection[int]) -> Iterator[int]:
     """The jobs for successive slots with these capabilities: those still free, and then all of them, over and over."""
     if (capabilities := board.capabilities_of(hash)) is None:
         return

@@ -149,7 +149,9 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
-        for offer in offers(self._board, set(in_line), timing, self._env.random.random()):
+        found, ask_again_at = offers(self._board, set(in_line), timing, self._env.random.random())
+        wake_at = min(wake_at, ask_again_at)
+        for offer in found:
             if self._has_come(offer.at, timing):
                 self._start(offer.slot, self._attempt, offer)
             elif offer.at > timing.now:
@@ -215,6 +217,8 @@ class Runner:
                 other = self._board.capabilities_of(hash)
                 is_able[hash] = other is not None and (other is self._board.capabilities or chore.suits(other))
             if is_able[hash]:
+                if not ahead and timing.now < (second_turn_at := timing.turn_at(chore.due_at, [slot])):
+                    return second_turn_at  # nobody else's comes sooner, so the rest of the line can wait till then
                 ahead.append(slot)
         return math.inf
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from itertools import compress
 from typing import Final
 
 from msgspec import Struct
@@ -26,21 +27,23 @@ _NAMES_IN_A_WARNING: Final = 5
 _AT_ONCE: Final = -math.inf
 
 
-class _Followed(Struct, gc=False):
-    """One name that this runner defines, as the board last showed it."""
+class _Followed(Struct, eq=False, gc=False):
+    """One name that this runner defines, with its record as the board last showed it."""
 
     own: ScheduleTerms | None
-    record_key: bytes
-    mark_key: bytes
-    entry: ScheduleEntry
-    stored: tuple[records.Entry | None, records.Entry | None] | None = None
+    entry: ScheduleEntry  # without its mark
     is_usable: bool = True  # this machine knows its time zone
-    due_at: float = math.inf  # by the bucket's clock
-    moved_after: float = -math.inf
 
-    def times(self) -> tuple[float, float]:
-        """Its `due_at` and `moved_after`."""
-        record, mark = self.entry.record, self.entry.mark
+    def rhythm(self) -> object:
+        """Names with equal rhythms and equal marks have the same `times`."""
+        if (record := self.entry.record) is None:
+            return self.own is None
+        terms = record.terms
+        return terms.schedule, terms.timezone, record.state, record.since, record.first, record.last
+
+    def times(self, stored_mark: records.Entry | None) -> tuple[float, float]:
+        """When it is due, by the bucket's clock, and its `Standing.moved_after`."""
+        record, mark = self.entry.record, self.entry.marked(stored_mark).mark
         if not (record.state == "active" and self.is_usable if record else self.own):
             return math.inf, -math.inf
         if record is None or not isinstance(mark, Mark):
@@ -53,6 +56,9 @@ class _Followed(Struct, gc=False):
         return self.own is None or not self.own.is_same(record.terms)
 
 
+_Marked = tuple[_Followed, records.Entry | None]  # the first name with some rhythm, and a mark
+
+
 class Scheduler:
     """Says when this runner's schedules next fall due, and submits their slots."""
 
@@ -63,10 +69,14 @@ class Scheduler:
         self._clock = checkout.client.clock
         self._board = board
         self._reporter = reporter
-        self._followed = [
-            _Followed(ScheduleTerms.of(job), schedules.record_key(name), schedules.mark_key(name), ScheduleEntry(name))
-            for name, job in definitions.items()
-        ]
+        self._followed = [_Followed(ScheduleTerms.of(job), ScheduleEntry(name)) for name, job in definitions.items()]
+        # Midnight moves every mark at once, so these are lists beside `_followed` that need few Python steps.
+        self._record_keys = list(map(schedules.record_key, definitions))
+        self._mark_keys = list(map(schedules.mark_key, definitions))
+        self._records: list[records.Entry | None] = [None] * len(definitions)
+        self._firsts = self._firsts_by_rhythm()
+        self._marked: list[_Marked] = []
+        self._times: dict[_Marked, tuple[float, float]] = {}
         self._started_at = self._planned_at = checkout.env.now()
         self._due_at = math.inf
         self._due_marks: list[bytes] = []
@@ -78,7 +88,7 @@ class Scheduler:
             self._board.marks_changed = False
             self._plan(now)
         if self._moved_after > (latest := self._clock.proven_bounds()[1]):
-            return self._planned_at, [each.mark_key for each in self._followed if each.moved_after > latest]
+            return self._planned_at, self._marks_where(lambda _, moved_after: moved_after > latest)
         if self._due_at == _AT_ONCE:
             return self._planned_at, self._due_marks
         return now + self._due_at - self._clock.present(), self._due_marks
@@ -97,9 +107,10 @@ class Scheduler:
         jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
-        for each in self._followed:
-            entry, is_due = each.entry, each.due_at <= now or each.moved_after > latest
-            if not is_due or (record := entry.record or (ScheduleRecord(each.own) if each.own else None)) is None:
+        for each, marked in zip(self._followed, self._marked, strict=True):
+            entry, (due_at, moved_after) = each.entry.marked(marked[1]), self._times[marked]
+            record = entry.record or (ScheduleRecord(each.own) if each.own else None)
+            if record is None or not (due_at <= now or moved_after > latest):
                 continue
             standing, terms = entry.standing(view, record, now if entry.mark else started_at, latest), record.terms
             slots: list[int] = []
@@ -116,28 +127,36 @@ class Scheduler:
         return ledger.joined(Request(message="submit scheduled jobs"), *requests, submit.adding(view, jobs))
 
     def _plan(self, now: float) -> None:
+        if (stored := list(map(self._board.marks.get, self._record_keys))) != self._records:
+            self._read_records(stored)
+        self._marked = list(zip(self._firsts, map(self._board.marks.get, self._mark_keys), strict=True))
+        self._times = {each: self._times.get(each) or each[0].times(each[1]) for each in dict.fromkeys(self._marked)}
+        first_at = min(due_at for due_at, _ in self._times.values())
+        if not first_at == self._due_at == _AT_ONCE:
+            self._planned_at = now
+        self._due_at = first_at
+        self._due_marks = self._marks_where(lambda due_at, _: due_at == first_at < math.inf)
+        self._moved_after = max(moved_after for _, moved_after in self._times.values())
+
+    def _marks_where(self, is_wanted: Callable[[float, float], bool]) -> list[bytes]:
+        wanted = {marked for marked, times in self._times.items() if is_wanted(*times)}
+        return list(compress(self._mark_keys, map(wanted.__contains__, self._marked)))
+
+    def _read_records(self, stored: list[records.Entry | None]) -> None:
         differing = []
-        for each in self._followed:
-            record, mark = self._board.marks.get(each.record_key), self._board.marks.get(each.mark_key)
-            if (record, mark) == each.stored:
-                continue
-            if each.stored and record == each.stored[0]:
-                each.entry = each.entry.marked(mark)
-            else:
-                each.entry = ScheduleEntry.of(each.entry.name, record, mark)
+        for each, record, before in zip(self._followed, stored, self._records, strict=True):
+            if record != before:
+                each.entry = ScheduleEntry.of(each.entry.name, record, None)
                 each.is_usable = self._is_usable(each.entry)
                 if each.differs():
                     differing.append(each.entry.name)
-            each.stored = record, mark
-            each.due_at, each.moved_after = each.times()
+        self._records, self._firsts, self._times = stored, self._firsts_by_rhythm(), {}
         if differing:
             self._warn_of(differing)
-        due_at = min((each.due_at for each in self._followed), default=math.inf)
-        if not due_at == self._due_at == _AT_ONCE:
-            self._planned_at = now
-        self._due_at = due_at
-        self._due_marks = [each.mark_key for each in self._followed if each.due_at == due_at < math.inf]
-        self._moved_after = max((each.moved_after for each in self._followed), default=-math.inf)
+
+    def _firsts_by_rhythm(self) -> list[_Followed]:
+        firsts: dict[object, _Followed] = {}
+        return [firsts.setdefault(each.rhythm(), each) for each in self._followed]
 
     def _is_usable(self, entry: ScheduleEntry) -> bool:
         try:
