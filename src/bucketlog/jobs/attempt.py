@@ -1,9 +1,13 @@
-"""One attempt at a job: claim it, run it, and save its results, completion and release in one commit."""
+"""One attempt at a job: claim it, run it, and save its results, completion and release in one commit.
+
+In a backlog of brief jobs, a claim puts its slot at the back of the line instead of taking it out. The slot then has
+its next job by the time this one ends, and the completion carries that claim.
+"""
 
 import asyncio
 import enum
 import math
-from collections.abc import Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
 from typing import Any, Final, TypeVar
 
@@ -17,18 +21,22 @@ from bucketlog.jobs.custody import Custody, OwnJob
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
+from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.leases.holder import Tenure
+from bucketlog.leases.grants import closing
+from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_transaction
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
+NextFinder = Callable[[bytes], Awaitable["LiveAttempt"]]  # for a slot in line; `Conflict` if it has no job
 
 _FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
 _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
+_BRIEF_S: Final = 1.0  # the longest that a busy slot stays in line, and so keeps its next job waiting
 
 
 class Phase(enum.Enum):
@@ -54,20 +62,25 @@ class RunnerParts(Struct, frozen=True):
     reporter: Reporter
     readiness: Readiness
     stopping: asyncio.Event = field(default_factory=asyncio.Event)  # follows `control`, on the loop
+    brief_names: set[str] = set()  # whose last attempts here were brief
 
 
 class LiveAttempt:
     """An attempt as its runner makes it. It has one slot, until its end is saved and its code has stopped."""
 
-    def __init__(self, runner: RunnerParts, slot: bytes, entry: JobEntry) -> None:
+    def __init__(self, runner: RunnerParts, offer: Offer, entry: JobEntry, in_backlog: bool) -> None:
         """`entry` is the job as it waited."""
-        self.id = entry.id
+        self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
-        self._runner, self._checkout, self._slot, self._stored = runner, runner.checkout, slot, entry.stored
+        self.successor: LiveAttempt | None = None  # whose claim its completion carried
+        self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
+        self._is_in_line = in_backlog and entry.stored.name in runner.brief_names
+        self._is_brief = True
+        self._find_next: NextFinder | None = None
         self._definition = job = runner.definitions[entry.stored.name]
         started_at = round(max(runner.checkout.client.time(), entry.stored.submitted_at), 3)
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
-        self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s)
+        self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
         self._ending = Ending()
         self._stop = asyncio.Event()
@@ -78,24 +91,41 @@ class LiveAttempt:
     @property
     def is_unleased(self) -> bool:
         """Whether the job may be waiting in the ledger although its code is still here."""
-        return self.phase is not Phase.CLAIMING and self._custody.lease.is_lost
+        return self.phase not in (Phase.CLAIMING, Phase.ENDED) and self._custody.lease.is_lost
 
-    async def make(self, taking: Request) -> None:
-        """Claim the job in one commit with `taking`, and see it through. Raises `Conflict` if another has it."""
+    async def claim(self, after: tuple[HeldLease, Request] | None = None) -> None:
+        """Raises `Conflict` if another has the job. `after` is the slot's last lease, and the completion to carry."""
+        offer = self._offer
+        writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts]) | self._place_in_line(self._is_in_line))
+        request = Request(writes, expect=[(offer.job, offer.version)], message=f"start job {self.id}")
         try:
-            await self._unless_stopped(self._custody.take(taking))
-            await self._see_through()
-        finally:
-            if straggler := self._ending.straggler:
-                self.phase = Phase.STRAGGLING
-                straggler.add_done_callback(self._end)
+            if after is None:
+                await self._unless_stopped(self._custody.take(request))
+            elif {offer.job, keys.job_key(self.id)}.isdisjoint(after[1].writes.keys):
+                await self._custody.take(closing(after[0].grant, ledger.joined(after[1], request)), [after[0]])
             else:
-                self._end()
+                raise Conflict(f"The completion itself changes the job {self.id!r}.")
+        except BaseException:
+            self._end()
+            raise
+
+    async def see_through(self, find_next: NextFinder) -> None:
+        """Run the job that it has claimed, and save how that ended."""
+        self._find_next = find_next
+        try:
+            await self._run_and_save()
+        except BaseException:
+            await self._give_up()
+            raise
+        finally:
+            self._leave_slot()
 
     def interrupt_as_needed(self) -> None:
         """Stop its code if the job was cancelled, or the runner is told to stop."""
         if self._runner.control.is_stopping:
             self._interrupt("stopped")
+        if self.phase is Phase.SAVING:
+            return
         with suppress(Corrupt):
             record = self._checkout.view().get(keys.job_key(self.id))
             if record and record[1] > self._seen_version:
@@ -117,28 +147,43 @@ class LiveAttempt:
             self._stopped_as = self._stopped_as or outcome
         self._stop.set()
 
-    async def _see_through(self) -> None:
-        custody = self._custody
-        try:
-            has_run = not self._runner.control.is_stopping and await self._run()
-            self.phase = Phase.SAVING
-            if not has_run:
-                await self._unless_stopped(custody.close(self._unclaiming))
-                return
-            await self._keep_output()
+    def _end_fences(self) -> None:
+        self._custody.lease.deadline.end("its attempt has ended")
+        if self._custody.tenure:
+            self._custody.tenure.end("its job has ended")
+
+    def _leave_slot(self) -> None:
+        self._end_fences()
+        if straggler := self._ending.straggler:
+            self.phase = Phase.STRAGGLING
+            straggler.add_done_callback(self._end)
+        else:
+            self._end()
+
+    async def _give_up(self) -> None:
+        """Hand back whatever its slot holds. If that fails, the lease expires by itself."""
+        self._find_next, successor = None, self.successor
+        with suppress(Error, TimeoutError):
             try:
-                attempt = await self._unless_stopped(self._finish())
-            except Unavailable as error:
-                attempt = custody.claim.attempt("lost", None, error=str(error))
-        except BaseException:
-            with suppress(Error, TimeoutError):  # then the lease expires by itself
                 async with asyncio.timeout(_FAREWELL_S):
-                    await self._close("stopped", "Its runner ended.")
-            raise
-        finally:
-            custody.lease.deadline.end("its attempt has ended")
-            if custody.tenure:
-                custody.tenure.end("its job has ended")
+                    await (successor._hand_back() if successor else self._close("stopped", "Its runner ended."))
+            finally:
+                if successor:
+                    successor._leave_slot()
+
+    async def _run_and_save(self) -> None:
+        has_run = not self._runner.control.is_stopping and await self._run()
+        self.phase = Phase.SAVING
+        if not has_run:
+            self._find_next = None
+            await self._unless_stopped(self._hand_back())
+            return
+        await self._keep_output()
+        try:
+            attempt = await self._unless_stopped(self._finish())
+        except Unavailable as error:
+            attempt = self._custody.claim.attempt("lost", None, error=str(error))
+        self._end_fences()
         exception = self._ending.exception if attempt.outcome == "failed" else ""
         self._tell(attempt.outcome, attempt.exit_status, exception or attempt.error)
 
@@ -150,6 +195,7 @@ class LiveAttempt:
         tenure = custody.tenure = Tenure(custody.lease)
         self._tell("started")
         running = asyncio.create_task(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
+        brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
             await self._keep_leased(tenure, running)
             await running
@@ -160,11 +206,24 @@ class LiveAttempt:
             runner.readiness.stand_aside(stored.name, str(error))
             return False
         finally:
+            brevity.cancel()
             if self._stop.is_set() or not running.done():  # otherwise others' writes that borrowed its fence may finish
                 tenure.end("its job was stopped")
             await stop(running)
         runner.readiness.note_ran(stored.name)
+        if self._is_brief:
+            runner.brief_names.add(stored.name)
         return True
+
+    def _note_not_brief(self) -> None:
+        async def leave_line() -> None:
+            with suppress(Error):  # then others remove the slot, as they would a dead one
+                await self._checkout.commit(Request(ledger.writes_of({self.slot: None}), message="runner is busy"))
+
+        self._runner.brief_names.discard(self._stored.name)
+        if self._is_in_line:
+            self._checkout.in_background(leave_line())
+        self._is_brief = self._is_in_line = False
 
     async def _keep_leased(self, tenure: Tenure, running: asyncio.Task[None]) -> None:
         """Returns once the code or its tenure has ended. Only time under a lease counts towards the timeout."""
@@ -270,13 +329,36 @@ class LiveAttempt:
             return stored.ended("failed", kept_from, definition.keep_days)
         return replace(stored, due_at=round(now + definition.retry_delay_s(failures), 3))
 
-    async def _unclaiming(self, job: OwnJob) -> tuple[JobRecord, Request]:
-        return job.stored, self._freeing_slot("not started")
+    async def _hand_back(self) -> None:
+        """It has not started, so it leaves no trace."""
+
+        async def unclaiming(job: OwnJob) -> tuple[JobRecord, Request]:
+            return job.stored, self._freeing_slot("not started")
+
+        await self._custody.close(unclaiming)
+
+    async def _release(self, lease: HeldLease, completion: Request) -> None:
+        """One try carries the next claim. Whatever becomes of that, the completion's preconditions let it land once."""
+        find_next, self._find_next = self._find_next, None
+        if find_next and self._is_in_line and self._frees_slot():
+            with suppress(Error):
+                async with lease.being_closed():
+                    successor = await find_next(self.slot)
+                    await successor.claim((lease, completion))
+                    self.successor = successor
+                return
+        await lease.release(completion)
+
+    def _frees_slot(self) -> bool:
+        return not (self._runner.control.is_draining or self._stopped_as == "stopped" or self._ending.straggler)
 
     def _freeing_slot(self, why: str) -> Request:
-        is_free = not (self._runner.control.is_draining or self._stopped_as == "stopped" or self._ending.straggler)
-        place = {self._slot: ledger.encode(self._runner.readiness.capabilities.hash)} if is_free else {}
-        return Request(ledger.writes_of(place), message=f"job {self.id}: {why}")
+        is_free = self._frees_slot()
+        changes = {} if is_free == self._is_in_line else self._place_in_line(is_free)
+        return Request(ledger.writes_of(changes), message=f"job {self.id}: {why}")
+
+    def _place_in_line(self, is_wanted: bool) -> dict[bytes, bytes | None]:
+        return {self.slot: ledger.encode(self._runner.readiness.capabilities.hash) if is_wanted else None}
 
     async def _unless_stopped(self, work: Coroutine[Any, Any, T]) -> T:
         """A runner that is told to stop does not sit out an outage."""

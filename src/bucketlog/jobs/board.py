@@ -68,6 +68,10 @@ class Board:
         return (job for job in due if keys.waiting_id(job[0]) not in self.passed_over) if self.passed_over else due
 
     @property
+    def due_count(self) -> int:
+        return sum(map(len, self._levels.values()))
+
+    @property
     def first_due_since(self) -> float:
         """Since when the job that has been due for longest has been so."""
         return min((next(iter(level.values()))[2] for level in self._levels.values() if level), default=math.inf)

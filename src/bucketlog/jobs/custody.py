@@ -5,7 +5,8 @@ watcher closed the grant, but nobody has started the job since. Every commit her
 they were read, so of two that race, or of one whose outcome is unknown and the next, at most one lands.
 """
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Final, TypeVar
 
@@ -13,8 +14,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, Corrupt, DiskError, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
@@ -26,9 +27,11 @@ from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.protocol.proposals import Request
 
 T = TypeVar("T")
+Release = Callable[[HeldLease, Request], Awaitable[None]]
 
 _PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError
 _LONGEST_PAUSE_S: Final = 2.0
+_WITHDRAWING_S: Final = 2.0
 
 
 class _TryAgain(Exception):
@@ -50,29 +53,45 @@ class Custody:
     lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started
 
-    def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float) -> None:
-        """`entry` is the job as it waited."""
+    def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
+        """`entry` is the job as it waited. `release` ends a live lease, as `HeldLease.release` does."""
         self._checkout = checkout
         self._ttl_s = ttl_s
+        self._release = release
         self._lineage = checkout.position.lineage
         self._waiting = entry
         self.id = entry.id
         self.claim = claim
 
-    async def take(self, request: Request) -> None:
+    async def take(self, request: Request, fences: Sequence[Fence] = ()) -> None:
         """Claim the job, in one commit with `request`. Raises `Conflict` if it has gone to someone else."""
         try:
-            self.lease = await self._obtain(request, None)
+            await self._take(request, fences)
+        except asyncio.CancelledError:
+            with suppress(Error, TimeoutError):
+                async with asyncio.timeout(_WITHDRAWING_S):
+                    await self._withdraw()
+            raise
+        self.claim = replace(self.claim, first_generation=self.lease.generation)
+
+    async def _withdraw(self) -> None:
+        """Left alone, a claim that landed would cost the job an attempt."""
+        await self._checkout.settle_doubts()
+        if (job := await self._read()) and job.grant:
+            unclaiming = ledger.transition(job.entry, job.stored, f"job {self.id}: not started")
+            await self._checkout.commit(closing(job.grant, unclaiming))
+
+    async def _take(self, request: Request, fences: Sequence[Fence]) -> None:
+        try:
+            self.lease = await self._obtain(request, None, fences)
             if not self.lease.is_lost:
-                self._note_start()
                 return
-        except OutcomeUnknown as unknown:  # left alone, a claim that landed would cost the job an attempt
+        except OutcomeUnknown as unknown:
             write_id = bytes.fromhex(unknown.id)
             with suppress(HistoryGone):
                 await self._persist(lambda: self._checkout.outcome(write_id))
         if not await self.regain():
             raise Conflict(f"The job {self.id!r} is no longer waiting.")
-        self._note_start()
 
     async def regain(self) -> bool:
         """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
@@ -107,13 +126,10 @@ class Custody:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
         return attempt.runner == self.claim.runner and attempt.generation > self._waiting.version
 
-    def _note_start(self) -> None:
-        self.claim = replace(self.claim, first_generation=self.lease.generation)
-
     async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord) -> None:
         """A result needs a live lease, and so do others' writes that have borrowed its fence."""
         if not self.lease.is_lost and job.grant == self.lease.grant:
-            await self.lease.release(request)
+            await self._release(self.lease, request)
         elif stored.state == "done" or (stored.state != "cancelled" and borrowers(self._checkout, self.lease.key)):
             await self.regain()
             raise _TryAgain
@@ -139,10 +155,10 @@ class Custody:
             self.tenure.resume(self.lease)
         return True
 
-    async def _obtain(self, request: Request, replaces: Grant | None) -> HeldLease:
+    async def _obtain(self, request: Request, replaces: Grant | None, fences: Sequence[Fence] = ()) -> HeldLease:
         claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
         request = ledger.joined(request, claiming)
-        return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, revoked=replaces)
+        return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, fences=fences, revoked=replaces)
 
     async def _read(self) -> OwnJob | None:
         job = await self._checkout.read(self._own_job, None)

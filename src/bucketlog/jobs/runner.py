@@ -86,7 +86,7 @@ class Runner:
         self._parts, self._checkout, self._env = parts, parts.checkout, parts.checkout.env
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
         self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency)]
-        self._attempts: dict[bytes, LiveAttempt] = {}  # by slot
+        self._attempts: list[LiveAttempt] = []
         self._board = Board(parts.readiness.capabilities, parts.definitions)
         self._chores = Chores(parts.checkout, self._board, parts.definitions, parts.reporter)
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by slot or by purpose: one at a time of each
@@ -111,7 +111,7 @@ class Runner:
         finally:
             self._control.listeners.remove(wake)
             await stop(*self._tasks.values())
-            for attempt in self._attempts.values():
+            for attempt in self._attempts:
                 attempt.abandon()
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
@@ -124,8 +124,8 @@ class Runner:
             raise error
         if self._control.is_stopping:
             self._parts.stopping.set()
-        self._attempts = {slot: each for slot, each in self._attempts.items() if each.phase is not Phase.ENDED}
-        for attempt in self._attempts.values():
+        self._attempts = [attempt for attempt in self._attempts if attempt.phase is not Phase.ENDED]
+        for attempt in self._attempts:
             attempt.interrupt_as_needed()
         if self._control.is_draining:
             if self._tasks.keys().isdisjoint(self._slots):
@@ -149,11 +149,11 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
-        found, ask_again_at = offers(self._board, set(in_line), timing, self._env.random.random())
+        found, ask_again_at = offers(self._board, in_line, timing, self._env.random.random())
         wake_at = min(wake_at, ask_again_at)
         for offer in found:
             if self._has_come(offer.at, timing):
-                self._start(offer.slot, self._attempt, offer)
+                self._start(offer.slot, self._work_from, offer)
             elif offer.at > timing.now:
                 wake_at = min(wake_at, offer.at)
         for chore in chores:
@@ -164,34 +164,49 @@ class Runner:
                 self._start(chore.do, chore.do)
         return wake_at
 
-    async def _attempt(self, offer: Offer) -> None:
-        id = keys.waiting_id(offer.job)
-        waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
-        if not (waiting and waiting[1] == offer.version and entry):
-            raise Conflict(f"The job {id!r} is no longer waiting.")
-        if not await self._readiness.allows(entry.stored.name):
-            return
-        if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts.values()):
-            raise Conflict(f"This runner is still busy with the job {id!r}.")
-        attempt = self._attempts[offer.slot] = LiveAttempt(self._parts, offer.slot, entry)
-        taken = ledger.writes_of(dict.fromkeys([offer.job, offer.slot, *offer.evicts]))
-        await attempt.make(Request(taken, expect=[(offer.job, offer.version)], message=f"start job {id}"))
+    async def _work_from(self, offer: Offer) -> None:
+        """Claim the job, and run it and each whose claim a completion carries."""
+        first = await self._prepare(offer)
+        await first.claim()
+        attempt: LiveAttempt | None = first
+        while attempt:
+            await attempt.see_through(self._prepare_next)
+            attempt = attempt.successor
 
-    def _free_slots(self) -> tuple[list[bytes], list[bytes]]:
-        """Those that stand in line with the capabilities that this runner now has, and the others."""
-        hash, in_line, absent = ledger.encode(self._board.capabilities.hash), list[bytes](), list[bytes]()
-        for slot in self._slots:
-            if slot not in self._tasks and slot not in self._attempts:
-                place = self._board.slots.get(slot)
-                (in_line if place and place[0] == hash else absent).append(slot)
-        return in_line, absent
+    async def _prepare_next(self, slot: bytes) -> LiveAttempt:
+        timing = self._catch_up()
+        found, _ = offers(self._board, set(filter(self._is_in_line, [slot])), timing, self._env.random.random())
+        if not (found and self._has_come(found[0].at, timing)):
+            raise Conflict("No job is waiting for this slot.")
+        return await self._prepare(found[0])
+
+    async def _prepare(self, offer: Offer) -> LiveAttempt:
+        id, in_backlog = keys.waiting_id(offer.job), self._board.due_count > len(self._board.slots)
+        waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
+        if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
+            raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
+        if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
+            raise Conflict(f"This runner is still busy with the job {id!r}.")
+        self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, in_backlog))
+        return attempt
+
+    def _free_slots(self) -> tuple[set[bytes], list[bytes]]:
+        """Those that stand in line, and the others."""
+        taken = self._tasks.keys() | {attempt.slot for attempt in self._attempts}
+        in_line = {slot for slot in self._slots if slot not in taken and self._is_in_line(slot)}
+        return in_line, [slot for slot in self._slots if slot not in taken and slot not in in_line]
+
+    def _is_in_line(self, slot: bytes) -> bool:
+        """With the capabilities that this runner now has."""
+        place = self._board.slots.get(slot)
+        return place is not None and self._board.capabilities_of(place[0]) is self._board.capabilities
 
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
         health, status = checkout.health, checkout.status()
         if self._board.capabilities is not self._readiness.capabilities:
             self._board.change_capabilities(self._readiness.capabilities)
-        self._board.passed_over = {attempt.id for attempt in self._attempts.values() if attempt.is_unleased}
+        self._board.passed_over = {attempt.id for attempt in self._attempts if attempt.is_unleased}
         self._board.catch_up(checkout, now)
         self._board.release_due(checkout.client.clock.earliest(), now)
         poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)

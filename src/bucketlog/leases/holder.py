@@ -1,7 +1,8 @@
 """A lease that this process holds, and work that outlasts one."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from enum import Enum, auto
 
 from msgspec.structs import asdict, replace
@@ -91,22 +92,26 @@ class HeldLease:
         A `Conflict` of `extra` leaves the lease held.
         """
         request, retry = closing(self.grant, extra), Retry(self._checkout.env)
-        await self.wait_for_borrowers(self._checkout.timeout_s)
-        before, self.state = self.state, LeaseState.CLOSING
-        try:
+        async with self.being_closed():
             while True:
                 try:
-                    decision = await commit_and_settle(self._checkout, request, [self], lambda: not self.is_lost)
-                    break
+                    return await commit_and_settle(self._checkout, request, [self], lambda: not self.is_lost)
                 except Unavailable:
                     await retry.pause()
                 except (LeaseLost, OutcomeUnknown):
                     self.stop(GRANT_CLOSED)
                     raise
+
+    @asynccontextmanager
+    async def being_closed(self) -> AsyncIterator[None]:
+        """For a block that commits the grant's closing, or raises."""
+        await self.wait_for_borrowers(self._checkout.timeout_s)
+        before, self.state = self.state, LeaseState.CLOSING
+        try:
+            yield
         finally:
             self.state = before
         await self.note_closed()
-        return decision
 
     async def finish(self) -> None:
         """End work that has stopped. Raises `LeaseLost` unless the lease covered all of it."""

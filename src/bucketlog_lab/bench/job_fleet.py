@@ -15,7 +15,7 @@ import msgspec
 from bucketlog import JobDefinition, OutcomeUnknown, RunningJob, Unavailable, WorkControl
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
-from bucketlog_lab.bench.job_starts import Start
+from bucketlog_lab.bench.job_starts import Start, result_key
 from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.trial import Members, Scenario, Step, run_trial
@@ -38,6 +38,7 @@ class Note(msgspec.Struct, array_like=True, gc=False):
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--checkouts", type=count, default=2000, help="processes, all awake (%(default)s)")
     parser.add_argument("--runners", type=count, help="of them that run jobs (seven in ten)")
+    parser.add_argument("--concurrency", type=count, default=1, help="of each runner (%(default)s)")
     parser.add_argument("--ttl", type=float, default=30.0, help="of each job's lease (%(default)s)")
     parser.add_argument("--lead-in-s", type=float, default=15.0, help="for the runners to start (%(default)s)")
     parser.add_argument("--give-up-s", type=float, default=900, help="stop and report what was done (%(default)s)")
@@ -86,6 +87,13 @@ class Hand:
 
         return run
 
+    def command(self) -> list[str]:
+        """As `function`, in a shell. Its note of the start has no time."""
+        job, generation = "$BUCKETLOG_JOB_ID", "$BUCKETLOG_GENERATION"
+        note = rf'echo "[\"start\",0,{self.actor.index},\"{job}\",{generation}]" >> "$0"'
+        result = rf'echo "{{\"put\":{{\"{result_key(job)}\":{generation}}}}}" > "$BUCKETLOG_RESULT"'
+        return ["sh", "-c", f"{note}; {result}", str(self._diary)]
+
     async def play(
         self,
         direct: Callable[["Hand"], Awaitable[list[str]]],
@@ -130,7 +138,8 @@ class Hand:
     async def _work(self, definitions: Mapping[str, JobDefinition]) -> None:
         control = WorkControl()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.actor.db.work(definitions, ttl=self.actor.options["ttl"], control=control))
+            options = {name: self.actor.options[name] for name in ("ttl", "concurrency")}
+            tasks.create_task(self.actor.db.work(definitions, control=control, **options))
             await self.wait_for_notice(self._over_id)
             control.drain()
         self.note("leave")

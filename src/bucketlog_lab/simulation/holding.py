@@ -78,6 +78,17 @@ async def submit(client: Client) -> None:
         await client.node.db.jobs.submit("once" if id.endswith(("1", "5")) else "thrice", id)
 
 
+async def submit_backlog(client: Client) -> None:
+    """Mostly brief, so that completions carry claims."""
+    id, rng = client.new_id(), client.rng
+    jobs: list[Any] = [
+        {"name": rng.choice(("once", "thrice", "thrice")), "id": f"{id}-{n}", "args": {"is_brief": rng.random() < 0.9}}
+        for n in range(rng.randint(4, 12))
+    ]
+    with client.operation("submit"):
+        await client.node.db.commit(submit=jobs)
+
+
 async def submit_with_records(client: Client) -> None:
     id = client.new_id()
     await client.commit(put={records.some_key(client): id}, submit=[{"name": "thrice", "id": id}])
@@ -93,9 +104,9 @@ async def cancel_or_retry(client: Client) -> None:
             await jobs.retry(id)
 
 
-async def _do_job(client: Client) -> None:
+async def _do_job(client: Client, is_brief: bool) -> None:
     rng = client.rng
-    seconds, writes = rng.choice((0, 0.5, 2.5, 5)), rng.choice((0, 0, 0, 1, 4))
+    seconds, writes = rng.choice((0, 0.1) if is_brief else (0, 0.5, 2.5, 5)), rng.choice((0, 0, 0, 1, 4))
     try:
         await asyncio.sleep(seconds / (writes + 1))
     except asyncio.CancelledError:
@@ -118,7 +129,7 @@ def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefi
             client.stage.fail("ran beside itself", f"a runner of {client.name} has two attempts at {job.id} under way")
         running.add(job.id)
         try:
-            await _do_job(client)
+            await _do_job(client, bool(job.args and job.args.get("is_brief")))
         finally:
             running.discard(job.id)
 
@@ -147,6 +158,7 @@ ACTIVITIES: dict[str, Activity] = {
     "impatient lock": impatient_lock,
     "list leases": list_leases,
     "submit": submit,
+    "submit backlog": submit_backlog,
     "submit with records": submit_with_records,
     "cancel or retry": cancel_or_retry,
     "work": work,

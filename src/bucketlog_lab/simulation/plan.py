@@ -49,6 +49,7 @@ _TUNINGS: dict[str, Sequence[Any]] = {
 THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "locks": (("hold lock",), ("stall a holder", "slow heartbeat then cut off", "unreadable heartbeats")),
     "jobs": (("work", "submit"), ("stall a holder", "crash", "doubtful writes")),
+    "backlog": (("work", "submit backlog", "cancel or retry"), ("stall a holder", "crash", "doubtful writes")),
     "undone jobs": (("work", "submit with records", "cancel or retry", "rewind"), ("pause",)),
     "crowd": (
         ("burst", "change of mind"),
@@ -62,7 +63,7 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
 }
 # These take nothing else, since most other faults would excuse what they look for.
 STRICT_THEMES: dict[str, tuple[str, ...]] = {
-    "outages": ("work", "submit", "put", "whole outage"),
+    "outages": ("work", "submit", "submit backlog", "put", "whole outage"),
     "slow links": ("work", "submit", "put", "import", "slow downloads"),
     "delays": ("work", SUBMIT_FOR_LATER, "wrong machine date"),
     "schedules": (KEEP_SCHEDULE, "wrong date", "whole outage", "crash"),

@@ -8,11 +8,13 @@ from unittest import mock
 
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.checkout.turns import Turn
+from bucketlog.jobs.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
 from bucketlog.writer.pending import PendingWrites
 
 _CALLS = {
+    "job: next claim sought": (Runner, "_prepare_next"),
     "local: run written": (tidy, "run_of"),
     "local: runs merged": (tidy, "merged_run"),
     "local: folded": (tidy, "fold"),

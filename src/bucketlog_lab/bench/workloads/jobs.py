@@ -5,7 +5,7 @@ With --faults, requests fail, and runners die or pause inside a job. The paused 
 
 import argparse
 
-from bucketlog import RunningJob
+from bucketlog import JobDefinition, RunningJob
 from bucketlog_lab.bench import job_fleet
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
@@ -30,7 +30,9 @@ FAULTS = [
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     job_fleet.add_arguments(parser)
     parser.add_argument("--jobs", type=count, default=15_000, help="(%(default)s)")
-    parser.add_argument("--faults", action="store_true", help="30%% of requests fail; a tenth of runners die or pause")
+    kind = parser.add_mutually_exclusive_group()
+    kind.add_argument("--children", action="store_true", help="each job is a shell, not an async function")
+    kind.add_argument("--faults", action="store_true", help="30%% of requests fail; a tenth of runners die or pause")
 
 
 async def direct(hand: Hand) -> list[str]:
@@ -45,7 +47,8 @@ async def act(actor: Actor) -> None:
         if fault and not actor.trace.struck:
             hand.strike(fault, job)
 
-    await hand.play(direct, body)
+    child = {hand.name: JobDefinition(command=hand.command())} if actor.options["children"] else None
+    await hand.play(direct, body, child)
 
 
 def fail_and_resume(harness: BenchHarness, members: Members) -> None:
@@ -74,7 +77,8 @@ def measure(harness: BenchHarness) -> None:
 
 def report(results: Results) -> JobReport:
     options = results.options
-    what = f"{options['jobs']:,} trivial jobs" + (" with 30% of requests failing" if options["faults"] else "")
+    what = f"{options['jobs']:,} trivial jobs" + " in child processes" * options["children"]
+    what += " with 30% of requests failing" * options["faults"]
     report = JobReport(results, what, ["all_done_s", "starts", "jobs_done", "puts_a_job"])
     seconds = report.all_ended_s - options["lead_in_s"]
     report.add("all done", f"{seconds:.1f} s from the call to submit until the submitter saw it", all_done_s=seconds)

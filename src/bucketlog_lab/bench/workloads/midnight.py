@@ -56,8 +56,9 @@ def report(results: Results) -> JobReport:
         results, f"{results.options['jobs']:,} jobs due at once", ["start_p50_s", "start_p99_s", "puts_a_job"]
     )
     midnight = report.director.get("midnight_s", 0.0)
+    slots = job_fleet.runners_in(results.options) * results.options["concurrency"]
     # The first starts each had a free runner from midnight, and the later ones from the ends, in order.
-    free_from = [midnight] * job_fleet.runners_in(results.options) + [note.at for note in report.notes["end"]]
+    free_from = [midnight] * slots + [note.at for note in report.notes["end"]]
     waits = [note.at - since for note, since in zip(report.notes["start"], free_from, strict=False)]
     report.add_spread("start, runner free", "start", waits)
     report.require_single_starts()
