@@ -1,7 +1,5 @@
 """What a writer asks of the log, and the id under which it is decided at most once."""
 
-from collections.abc import Iterable
-from itertools import chain
 from random import Random
 
 from msgspec import Struct, field
@@ -42,13 +40,19 @@ class Request(Struct, array_like=True):
     prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
 
     def size(self) -> int:
-        derived = sum(len(key) + len(operand) for key, operand in self._operations())
-        return self.writes.size() + derived + sum(len(key) for key, _ in self.expect) + sum(map(len, self.prefixes))
+        size = self.writes.size()
+        for key, _ in self.expect:
+            size += len(key)
+        for key, operand in self.adds + self.patches + self.at_least + self.at_most:
+            size += len(key) + len(operand)
+        return size + sum(map(len, self.prefixes))
 
     def key_count(self) -> int:
         """How many records judging it reads, apart from its attachment's and those under its prefixes."""
-        listed = self.writes.keys, self.expect, self.adds, self.patches, self.at_least, self.at_most, self.ranges
-        return sum(len(each) for each in listed) + sum(check.count for check in self.ranges)
+        count = len(self.writes.keys) + len(self.expect) + len(self.adds) + len(self.patches)
+        for check in self.ranges:
+            count += 1 + check.count
+        return count + len(self.at_least) + len(self.at_most)
 
     def has_preconditions(self) -> bool:
         return bool(self.expect or self.fences or self.ranges)
@@ -56,9 +60,6 @@ class Request(Struct, array_like=True):
     def derives_changes(self) -> bool:
         """Whether its effect depends on the records at its place in the order."""
         return bool(self.adds or self.patches or self.at_least or self.at_most or self.prefixes)
-
-    def _operations(self) -> Iterable[tuple[bytes, bytes]]:
-        return chain(self.adds, self.patches, self.at_least, self.at_most)
 
 
 class Proposal(Struct, array_like=True):
