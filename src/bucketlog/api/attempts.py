@@ -23,7 +23,7 @@ class TransactionRuns:
         self._checkout = checkout
         self._save = save
         self._message = message
-        self._give_up_at = checkout.env.now() + checkout.timeout_s
+        self._give_up_at = checkout.env.now() + 0.9 * checkout.timeout_s  # leaving the queue takes a commit too
         self._conflicts = 0
         self._turn: Turn | None = None
 
