@@ -14,9 +14,19 @@ from bucketlog_lab.store.settings import client_environ
 
 AMBIENT_PREFIXES = ("AWS_", "BUCKETLOG_", "BOTO_")
 PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy")
+# Tests whose paths start so make up `-m quick`, which should stay under a minute on two cores.
+QUICK = """promises/test_promise promises/test_write protocol/ checkout/ resets/ compatibility/ api/test_python_api
+replica/test_polling writer/test_write_guards local/test_local_state leases/test_lease_ jobs/test_job_ledger
+jobs/test_job_faults jobs/test_job_outages maintenance/test_collection transfer/test_import_commits"""
 
 
-def pytest_configure():
+def pytest_itemcollected(item):
+    if item.nodeid.removeprefix("tests/").startswith(tuple(QUICK.split())):
+        item.add_marker("quick")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "quick: part of the run that takes under a minute")
     # Simulated fleets keep hundreds of checkouts open in one process, and many shells allow 1,024 files.
     allow_many_files()
     # A script's background job ignores SIGINT, and so would every command that a test interrupts.

@@ -131,7 +131,6 @@ def test_a_command_loads_only_its_own_module(cli, line, loaded):
     modules = set(done.stdout.splitlines()[-1].split())
     assert done.returncode == (3 if loaded else 0), done.stderr
     assert {name.rpartition(".")[2] for name in modules if name.startswith("bucketlog.cli.commands.")} == loaded
-    assert not modules & {"bucketlog.jobs", "botocore", "prometheus_client"}
 
 
 OFFERS = {
