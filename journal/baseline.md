@@ -2,9 +2,9 @@
 
 Baseline commit: ffa1e7ec280daeb998a9d0975298afbc1b34d8ba
 
-That commit, tagged `baseline`, is from just before combining. Every writer swaps `head` itself, and backs off when it
-loses. It is compared here with ea80775, which combines. That commit also has half an hour of other work, so small
-differences should not be put down to combining.
+That commit is from just before combining. Every writer swaps `head` itself, and backs off when it loses. It is compared
+here with ea80775, which combines. That commit also has half an hour of other work, so small differences should not be
+put down to combining.
 
 ## Method
 

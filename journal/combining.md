@@ -10,7 +10,7 @@ One swap of `head` takes about 60 ms, and every loser reads and tries again. Wit
 
 | Design | Burst | Why or why not |
 |---|---|---|
-| Direct swaps with backoff (the `baseline` tag) | 21 commits a second | One commit a round, whatever the load |
+| Direct swaps with backoff (commit ffa1e7e) | 21 commits a second | One commit a round, whatever the load |
 | A broker that writers connect to | not built | There is to be no server |
 | **An inbox in the bucket, and a passing combiner** | **all saved in 4.4 s** | Chosen |
 | The same, with proposals inside key names | no gain in the model; not built | It would spare a GET a commit, but puts users' data in access logs |

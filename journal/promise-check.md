@@ -1,7 +1,8 @@
 # Checking the promises from outside
 
 The project's own checker shares its authors' picture of the product. `tests/promise_check` was written from the stated
-promises, the fixed interface and the manual alone. The source was read only after a failure had been reproduced.
+promises, the specified commands and calls, and the manual alone. The source was read only after a failure had been
+reproduced.
 
     PROMISE_CHECK=large ./run test tests/promise_check -n 4 -rP --show-capture=stdout
 
@@ -77,7 +78,7 @@ The whole check passed once more at b18d08a, after a later change to the writer:
   keep dying, saved ones took 7 to 8 s at the median and up to 19 s, with `timeout=3`.
 - Against a silent store, `init`, `join` and `recover` take 5 s to give up under `--timeout 1`.
 - `work --until-idle` ends while a job that it does not define is pending. The manual says so and gives the reason, but
-  the fixed interface says "none is pending or running anywhere".
+  its specification had said "none is pending or running anywhere".
 - On a full disk, a read that must catch up raises `DiskError`. An `add` that overflows is refused as "not a number".
 - A key that is repeated inside one JSON object keeps its last value, as in other parsers.
 

@@ -1,0 +1,50 @@
+# Journal
+
+Each entry records one decision: the problem, the options, what was measured and what we guessed wrong. Entries describe
+the code of their day, with its names and figures. The [manual](../README.md#documentation) describes today's.
+
+Some entries depart from a *starting design* or a *model*. Those were a sketch of the protocol and a simulation of its
+request counts, both made before any code and not kept here. Each entry says what it took from them. The *baseline* is
+commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is commit 1325c1f.
+
+| Entry | Decides | Overturned since |
+|---|---|---|
+| **The log** | | |
+| [One head](one-head.md) | Why one object orders everything | |
+| [What `head` carries](head-contents.md) | Why the newest rounds are inside it | |
+| [Lineages](lineages.md) | How histories and leases are told apart | |
+| [The baseline](baseline.md) | What direct swaps can do | Its figures for combining predate the [bell](../docs/architecture.md#the-write-path). |
+| [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It rings the bell, and a combiner stands by. |
+| [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
+| [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
+| **Storage** | | |
+| [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). |
+| [Replicated sites](replicated-sites.md) | Why they are refused | |
+| [The local copy](local-copy.md) | The tail, runs and parts | A full disk and lost unsynced writes were later tested, [from outside](promise-check.md) and on [many machines](many-machines.md). |
+| [Replay or restore](replay-or-restore.md) | How a checkout catches up | |
+| **Upkeep** | | |
+| [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. |
+| [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
+| [Import](import.md) | Parsing, sorting and resuming | |
+| [Erasure](erasure.md) | How a deleted value leaves every copy | |
+| [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
+| **Leases and jobs** | | |
+| [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
+| [Renewals](renewals.md) | Why they have a thread | |
+| [Containing processes](containing-processes.md) | How a command is frozen or killed on time | A keeper now finds processes by their parents, and no longer lists all of `/proc`. |
+| [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
+| [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
+| [Schedules](schedules.md) | Whose schedule and whose clock count | |
+| **The code** | | |
+| [Start-up](start-up.md) | What a command imports | The central table of options is [gone](reshaping.md#the-command-line). |
+| [The code review](code-review.md) | What a second reader found | A large commit no longer costs a lease: see [renewals](renewals.md). |
+| [Reshaping](reshaping.md) | How the packages were cut, and the old names | |
+| **Testing** | | |
+| [The test store](test-store.md) | How it stays fast and right | |
+| [The simulation](simulation.md) | How faults are searched and judged | |
+| [Chaos runs](chaos.md) | What real processes add | |
+| [The check from outside](promise-check.md) | What the manual alone promises | Decimals are now exact, repeated JSON fields are refused, and a transaction's timeout covers its wait for a turn. |
+| [Mutation](mutation.md) | Which guards no test holds | Its figures for the write path predate the bell. |
+| [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | |
+| [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
+| [Many machines](many-machines.md) | What limits each workload | |

@@ -1,0 +1,62 @@
+# Reshaping the code around its concepts
+
+## The problem
+
+The layers of 0.1.0 were sound, but inside them the code was cut by size. A put ran through 32 files, and a job through
+64. 45 files reached through `Checkout` to its parts, and 24 type names had two or more meanings. The state on which
+"saved" rests was eleven fields that four modules changed. The next work was a new write path, which had to change those.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Rewrite | No. The protocol was right, and its tests and stored bytes were worth keeping. |
+| Reshape each part when a feature next touches it | No. A failure could then come from the move or from the feature. |
+| **Move and rename first, with no change of behaviour; then merge files and name the states** | Chosen. |
+
+The first step could be checked. A simulation seed's fingerprint is a hash of every request and event with its time, and
+those of seeds 0 to 999 were the same before and after the move, 620b3e3. Class names that are stored were pinned first.
+The merges that followed were checked by the tests, and some by 100 fingerprints.
+
+## The result
+
+These count the `.py` files under `src/bucketlog`, with docstrings and blank lines.
+
+| Commit | | Files | Lines | Median | Largest |
+|---|---|--:|--:|--:|--:|
+| 5550977 | The start | 252 | 26,177 | 95 | 342 |
+| 620b3e3 | Moved and renamed | 254 | 26,226 | 95 | 345 |
+| 198c66f | Merged, before any new feature | 202 | 25,547 | 114 | 487 |
+
+We had hoped for about 130 files. That was planned on the 20,203 lines of 0.1.0, and fixes had added 6,000 since. The
+product lost only 2.4% of its lines, while it gained docstrings.
+
+One write's stages are now in `protocol/write_state.py`, and one read of `head` in `protocol/head_read.py`, each with no
+I/O and under its argument. Import rules keep `protocol` pure, and make `checkout` the only way to the log.
+
+*What failed:* putting every retry on one class (254f4fe) left a `del` of a missing key, which ended a runner after its
+first job. It was not a pure move, so no fingerprint could vouch for it.
+
+Earlier entries use the old names:
+
+| Then | Now |
+|---|---|
+| `log/` | `replica/`, `writer/` and `checkout/` |
+| `upkeep/` | `history/`, `snapshots/`, `resets/`, `transfer/` and `maintenance/` |
+| tidying; a shelf | compaction; a table set |
+| the front of `head` | its header |
+| a runner's seat; its skills | a slot; its capabilities |
+| the simulation's mischief; its storm | faults; the fault phase |
+
+## The command line
+
+One table held every option, far from the code that used it. Options now stand beside their handlers. Moving the names
+and summaries there too would make `--help` import every command, which took about 50 ms without cached bytecode. So that
+one list stays central. Only `completion` imports them all. Every help page and completion script is byte for byte the same.
+
+## The lab's lists of faults
+
+We meant to merge three lists, and did not. Chaos runs have no kinds of their own for requests: they aim the test store's.
+The test store and the simulation share most names, but one says what goes over HTTP and the other what the S3 client
+makes of it, and each has kinds that the other cannot show. The simulation also draws from its list by position, so a
+shared order would change what every seed does.
