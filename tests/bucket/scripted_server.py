@@ -32,12 +32,12 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self, answer, certificate=None, reads_bodies=True):
-        super().__init__(("127.0.0.1", 0), _Handler)
+    def __init__(self, answer, certificate=None, reads_bodies=True, host="127.0.0.1"):
+        super().__init__((host, 0), _Handler)
         self.answer = answer if callable(answer) else lambda _: answer
         self.reads_bodies = reads_bodies
         self.requests = []
-        self.endpoint = f"{'https' if certificate else 'http'}://127.0.0.1:{self.server_port}"
+        self.endpoint = f"{'https' if certificate else 'http'}://{host}:{self.server_port}"
         if certificate:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(*certificate)

@@ -4,10 +4,14 @@ import asyncio
 import hashlib
 import json
 import os
+import subprocess
 import sys
 import time
 from datetime import UTC, datetime, timedelta
+from functools import partial
 
+import botocore.compat
+import botocore.credentials
 import pytest
 from bucket.scripted_server import refusal, reply
 
@@ -220,3 +224,87 @@ async def test_a_hung_source_times_requests_out_and_ends_on_close(keyless, aws):
         await bucket.close()
     with pytest.raises(ProcessLookupError):
         os.kill(int(os.readlink(aws / "helper.py.parent")), 0)
+
+
+@pytest.fixture
+def role(aws, serve):
+    """The variables for a profile that assumes a role, and the service that grants it."""
+    (aws / "credentials").write_text("[base]\naws_access_key_id=BASE\naws_secret_access_key=s\n")
+    (aws / "config").write_text(f"[default]\nrole_arn={ROLE}\nsource_profile=base\n")
+    sts = serve(sts_keys)
+    return {"AWS_ENDPOINT_URL_STS": sts.endpoint}, sts
+
+
+async def test_a_role_is_assumed_once_for_many_commands_and_cached_privately(keyless, aws, role):
+    variables, sts = role
+    assert [await keyless(**variables)[1]() for _ in range(3)] == ["GRANTED"] * 3
+    assert len(sts.requests) == 1
+    [cached] = (aws / "cli/cache").iterdir()
+    assert cached.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("trouble", ["half written", "unwritable"])
+async def test_a_bad_cache_only_costs_a_request(keyless, aws, role, trouble):
+    variables, sts = role
+    if trouble == "unwritable":
+        (aws / "cli").touch()
+    assert await keyless(**variables)[1]() == "GRANTED"
+    for cached in aws.glob("cli/cache/*"):
+        cached.write_text('{"Creden')
+    assert (await keyless(**variables)[1](), len(sts.requests)) == ("GRANTED", 2)
+
+
+async def test_cached_keys_that_are_rejected_are_not_used_again(keyless, role):
+    (variables, sts), env = role, Hurried()
+    bucket, _ = keyless(lambda _: OK if len(sts.requests) > 1 else refusal(400, "ExpiredToken"), env, **variables)
+    await bucket.get("k", **WAIT)
+    env.skipped_s = 10
+    async with asyncio.timeout(60):
+        while not isinstance(await bucket.get("k", **WAIT), Fetched):
+            await asyncio.sleep(0.05)
+
+
+def test_one_mfa_code_serves_later_commands(aws, role, serve):
+    (variables, sts), server = role, serve(OK)
+    with (aws / "config").open("a") as config:
+        config.write("mfa_serial=arn:aws:iam::123456789012:mfa/me\n")
+    environ = variables | {"HOME": str(aws.parent), "AWS_ENDPOINT_URL": server.endpoint, "AWS_REGION": "us-east-1"}
+    environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    script = """
+import asyncio, fcntl, os, sys, termios
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.environment import Environment
+for name in sys.argv[1:]:
+    fcntl.ioctl(os.open(name, os.O_RDWR), termios.TIOCSCTTY, 0)
+print(asyncio.run(S3Bucket("s3://b", Environment()).get("k", timeout_s=60)))
+"""
+    start = partial(subprocess.Popen, env=environ, start_new_session=True, stdout=subprocess.PIPE, text=True)
+    command = [sys.executable, "-c", script]
+    assert "needs an MFA code" in start(command).communicate()[0]
+    keyboard, terminal = os.openpty()
+    asking = start([*command, os.ttyname(terminal)])
+    assert b"MFA" in os.read(keyboard, 1000)
+    os.write(keyboard, b"123456\n")
+    assert "Fetched" in asking.communicate()[0] and "Fetched" in start(command).communicate()[0]
+    assert [b"TokenCode=123456" in request.body for request in sts.requests] == [True]
+    os.close(keyboard)
+    os.close(terminal)
+
+
+async def test_an_instance_role_survives_a_miss_of_the_metadata_service(keyless, serve):
+    def missing_once(request):
+        if request.method == "GET" and [it.method for it in metadata.requests].count("GET") == 1:
+            return reply(503)
+        return role_keys("EC2") if request.target.endswith("/role") else reply(body=b"role")
+
+    metadata = serve(missing_once)
+    _, signing_key = keyless(AWS_EC2_METADATA_DISABLED="false", AWS_EC2_METADATA_SERVICE_ENDPOINT=metadata.endpoint)
+    assert await signing_key() == "EC2"
+
+
+@pytest.mark.skipif(
+    not hasattr(botocore.credentials, "LoginProvider") or botocore.compat.HAS_CRT, reason="needs a plain, new botocore"
+)
+async def test_a_login_profile_names_what_it_needs(keyless, aws):
+    (aws / "config").write_text("[default]\nlogin_session=arn:aws:iam::123456789012:user/me\n")
+    assert "botocore[crt]" in (await keyless()[0].get("k", **WAIT)).detail

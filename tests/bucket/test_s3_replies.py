@@ -193,7 +193,7 @@ async def test_connections_are_reused_unless_they_have_been_idle(scripted):
 
     env = Suspended()
     bucket, server = scripted(OK, env)
-    for env.now_s in (0, 3, 6, 11):
+    for env.now_s in (0, 3, 20, 39):
         await bucket.get("k", **WAIT)
     first, second, third, fourth = (request.port for request in server.requests)
     assert first == second == third != fourth
@@ -229,15 +229,3 @@ async def test_a_strangers_date_is_ignored(scripted):
     bucket, _ = scripted(reply(502, b"<html>", date="Mon, 01 Jan 2001 00:00:00 GMT"))
     await bucket.get("k", **WAIT)
     assert bucket.time() is None
-
-
-@pytest.mark.parametrize(
-    ("region", "hint", "then"), [("", Hint.FAILED, "eu-west-1"), ("us-east-2", Hint.DENIED, "us-east-2")]
-)
-async def test_the_region_is_learned_unless_it_was_set(scripted, region, hint, then):
-    bucket, server = scripted(refusal(301, "PermanentRedirect", x_amz_bucket_region="eu-west-1"), AWS_REGION=region)
-    answer = await bucket.get("k", **WAIT)
-    assert answer.hint is hint
-    assert "AWS_REGION=eu-west-1" in answer.detail
-    await bucket.get("k", **WAIT)
-    assert f"/{then}/s3/" in server.requests[1].headers["authorization"]

@@ -1,15 +1,17 @@
 import subprocess
 import sys
+import time
 
 import pytest
 from bucket.scripted_server import KEYS
 
+from bucketlog.bucket.credentials import Resolver
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.bucket.settings import load_settings, parse_location
+from bucketlog.bucket.settings import parse_location, plain_settings
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
 
-CONFIG = """\ufeff[default]\r
+CONFIG = """[default]\r
 region = ap-south-1\r
 [profile own]
 endpoint_url = http://127.0.0.1:1/base/
@@ -19,7 +21,19 @@ services = mine
 [services mine]
 s3 =
   endpoint_url = http://127.0.0.1:2
+[profile fips]
+region = us-west-2
+use_fips_endpoint = true
+[profile tigris]
+endpoint_url = https://store.invalid
+region = auto
+s3 =
+  addressing_style = virtual
+[profile deaf]
+endpoint_url = http://127.0.0.1:1
+ignore_configured_endpoint_urls = true
 """
+CREDENTIALS = "[private]\nendpoint_url = http://127.0.0.1:3\n"
 
 
 @pytest.mark.parametrize(
@@ -59,31 +73,86 @@ def test_bad_variables_are_refused(variables):
     assert "hunter2" not in str(refused.value)
 
 
+@pytest.fixture
+def resolve(tmp_path, serve):
+    """Only works addresses out. Anything that botocore did send would be seen by the proxy, and go no further."""
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws/config").write_text(CONFIG)
+    (tmp_path / ".aws/credentials").write_text(CREDENTIALS)
+    proxy = serve(None)
+    fence = dict.fromkeys(("HTTP_PROXY", "HTTPS_PROXY", "AWS_EC2_METADATA_SERVICE_ENDPOINT"), proxy.endpoint)
+
+    async def resolved(bucket, variables):
+        environ = {"HOME": str(tmp_path), **KEYS, **fence, **variables}
+        resolver = Resolver(bucket, environ, Environment(), time.time)
+        found = await resolver.get(60)
+        await resolver.close()
+        return found[0] if isinstance(found, tuple) else found
+
+    yield resolved
+    assert proxy.requests == []
+
+
 @pytest.mark.parametrize(
     ("bucket", "variables", "address"),
     [
-        ("b", {"AWS_CONFIG_FILE": "absent"}, "https://b.s3.us-east-1.amazonaws.com"),
-        ("b", {}, "https://b.s3.ap-south-1.amazonaws.com"),
-        ("b", {"AWS_DEFAULT_REGION": "cn-north-1"}, "https://b.s3.cn-north-1.amazonaws.com.cn"),
+        ("bbb", {"AWS_CONFIG_FILE": "absent"}, "https://bbb.s3.us-east-1.amazonaws.com"),
+        ("bbb", {}, "https://bbb.s3.ap-south-1.amazonaws.com"),
         ("a.b", {"AWS_REGION": "eu-west-1", "AWS_DEFAULT_REGION": "x"}, "https://s3.eu-west-1.amazonaws.com/a.b"),
-        ("b", {"AWS_ENDPOINT_URL": "http://[::1]:9000/", "AWS_PROFILE": "own"}, "http://[::1]:9000/b"),
-        ("b", {"AWS_ENDPOINT_URL": "http://all", "AWS_ENDPOINT_URL_S3": "https://s3:443"}, "https://s3/b"),
-        ("b", {"AWS_PROFILE": "own"}, "http://127.0.0.1:1/base/b"),
-        ("b", {"AWS_PROFILE": "split"}, "http://127.0.0.1:2/b"),
+        ("bbb", {"AWS_ENDPOINT_URL": "http://[::1]:9000/", "AWS_PROFILE": "own"}, "http://[::1]:9000/bbb"),
+        ("bbb", {"AWS_ENDPOINT_URL": "http://all", "AWS_ENDPOINT_URL_S3": "https://s3:443"}, "https://s3/bbb"),
+        ("bbb", {"AWS_PROFILE": "own"}, "http://127.0.0.1:1/base/bbb"),
+        ("bbb", {"AWS_PROFILE": "private"}, "http://127.0.0.1:3/bbb"),
     ],
 )
-def test_where_requests_go(tmp_path, bucket, variables, address):
-    (tmp_path / ".aws").mkdir()
-    (tmp_path / ".aws/config").write_text(CONFIG, encoding="utf-8")
-    endpoint = load_settings({"HOME": str(tmp_path), **variables}).endpoint(bucket)
-    assert endpoint.origin + endpoint.path == address
+async def test_plain_settings_need_no_botocore_and_agree_with_it(resolve, tmp_path, bucket, variables, address):
+    plain = plain_settings({"HOME": str(tmp_path), **variables}, bucket, None)
+    assert plain.endpoint.origin + plain.endpoint.path == address
+    assert await resolve(bucket, {"AWS_S3_US_EAST_1_REGIONAL_ENDPOINT": "regional", **variables}) == plain
 
 
-def test_a_broken_config_file_is_named_but_not_quoted(tmp_path):
-    (tmp_path / "config").write_text("aws_secret_access_key = hunter2")
-    with pytest.raises(InvalidInput, match="config is not a valid") as refused:
-        load_settings({"AWS_CONFIG_FILE": str(tmp_path / "config")})
-    assert "hunter2" not in str(refused.value)
+@pytest.mark.parametrize(
+    ("variables", "address", "region"),
+    [
+        ({"AWS_PROFILE": "split"}, "http://127.0.0.1:2/bbb", "us-east-1"),
+        ({"AWS_DEFAULT_PROFILE": "own"}, "http://127.0.0.1:1/base/bbb", "us-east-1"),
+        ({"AWS_PROFILE": "fips"}, "https://bbb.s3-fips.us-west-2.amazonaws.com", "us-west-2"),
+        ({"AWS_PROFILE": "tigris"}, "https://bbb.store.invalid", "auto"),
+        ({"AWS_PROFILE": "deaf", "AWS_REGION": "eu-west-1"}, "https://bbb.s3.eu-west-1.amazonaws.com", "eu-west-1"),
+        ({"AWS_USE_DUALSTACK_ENDPOINT": "true"}, "https://bbb.s3.dualstack.ap-south-1.amazonaws.com", "ap-south-1"),
+        ({"AWS_DEFAULT_REGION": "cn-north-1"}, "https://bbb.s3.cn-north-1.amazonaws.com.cn", "cn-north-1"),
+        ({"AWS_REGION": "us-iso-east-1"}, "https://bbb.s3.us-iso-east-1.c2s.ic.gov", "us-iso-east-1"),
+        (
+            {"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true"},
+            "https://bbb.s3.ap-south-1.amazonaws.com",
+            "ap-south-1",
+        ),
+    ],
+)
+async def test_botocore_resolves_the_rest(resolve, variables, address, region):
+    settings = await resolve("bbb", variables)
+    assert (settings.endpoint.origin + settings.endpoint.path, settings.region) == (address, region)
+
+
+async def test_a_quoted_profile_keeps_requests_from_aws(resolve, tmp_path):
+    (tmp_path / ".aws/config").write_text('[profile "my work"]\nendpoint_url = http://127.0.0.1:4\n')
+    assert (await resolve("bbb", {"AWS_PROFILE": "my work"})).endpoint.origin == "http://127.0.0.1:4"
+
+
+async def test_a_mistyped_profile_sends_nothing_to_aws(resolve):
+    refusal = await resolve("bbb", {"AWS_PROFILE": "onw"})
+    assert refusal.code == "BadSettings" and "onw" in refusal.detail
+
+
+async def test_a_broken_config_file_is_named_but_not_quoted(resolve, tmp_path):
+    (tmp_path / ".aws/config").write_text("aws_secret_access_key = hunter2")
+    refusal = await resolve("bbb", {})
+    assert "config is not a valid" in refusal.detail and "hunter2" not in refusal.detail
+
+
+def test_a_config_file_may_begin_with_a_byte_order_mark(tmp_path):
+    (tmp_path / "config").write_text("\ufeff" + CONFIG)
+    assert plain_settings({"AWS_CONFIG_FILE": str(tmp_path / "config")}, "b", None).region == "ap-south-1"
 
 
 def test_a_read_imports_nothing_heavy(url):

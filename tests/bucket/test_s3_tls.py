@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import socket
+import ssl
 import struct
 import subprocess
 import time
@@ -139,3 +140,36 @@ async def test_resets_and_cancellations_at_any_moment_raise_nothing(serve, open_
     await asyncio.gather(*(work(f"k{number}") for number in range(8)))
     assert fetched and all(fetched)
     assert complaints == []
+
+
+async def test_a_proxy_may_itself_speak_tls(secure, serve, certificate):
+    proxy = serve(tunnel, certificate=certificate)
+    bucket, _ = secure(AWS_CA_BUNDLE=certificate[0], HTTPS_PROXY=proxy.endpoint)
+    assert [(await bucket.get("k", **WAIT)).body for _ in range(3)] == [b"hello"] * 3
+    assert len(proxy.requests) == 1
+
+
+async def test_an_untrusted_server_is_sent_nothing_through_a_proxy(secure, serve):
+    bucket, server = secure(HTTPS_PROXY=serve(tunnel).endpoint)
+    assert ((await bucket.get("k", **WAIT)).code, server.requests) == ("BadCertificate", [])
+
+
+async def test_a_plain_endpoint_is_reached_through_its_proxy_unless_it_is_local(serve, open_bucket):
+    proxy, server = serve(OK), serve(OK)
+    for endpoint in "http://store.invalid:9000", server.endpoint:
+        variables = {"AWS_ENDPOINT_URL": endpoint, "http_proxy": proxy.endpoint.replace("http://", "me:p%40ss@")}
+        assert (await open_bucket("s3://b/p", KEYS | variables).get("k", **WAIT)).body == b"hello"
+    [request] = proxy.requests
+    assert (request.target, request.headers["host"]) == ("http://store.invalid:9000/b/p/k", "store.invalid:9000")
+    assert request.headers["proxy-authorization"] == "Basic bWU6cEBzcw=="
+    assert "no-cache" in request.headers["cache-control"]
+
+
+async def test_a_python_that_trusts_nobody_takes_botocores_authorities(secure, certificate, monkeypatch):
+    assert os.path.isfile(dialer._botocore_bundle())
+    for name in "SSL_CERT_FILE", "SSL_CERT_DIR", "REQUESTS_CA_BUNDLE":
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr(ssl.SSLContext, "load_default_certs", lambda *_: None)
+    monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: ssl.DefaultVerifyPaths(*[None] * 6))
+    monkeypatch.setattr(dialer, "_botocore_bundle", lambda: certificate[0])
+    assert (await secure()[0].get("k", **WAIT)).body == b"hello"

@@ -14,7 +14,7 @@ from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.bucket.settings import parse_location
+from bucketlog.bucket.settings import Endpoint, parse_location
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
 
@@ -100,7 +100,8 @@ class _Examination:
         if isinstance(listing, Unknown) and not _is_forbidden(listing):
             yield _explain(listing)
             return
-        yield self._endpoint()
+        if bucket.settings:
+            yield _endpoint(bucket.settings.endpoint)
         if (bucket_time := bucket.time()) is not None:
             yield _clock(self._env.wall_time() - bucket_time)
         if isinstance(listing, Unknown):
@@ -111,13 +112,6 @@ class _Examination:
         async for finding in self._write():
             yield finding
         yield await self._versioning()
-
-    def _endpoint(self) -> Diagnosis:
-        endpoint = self._bucket.settings.endpoint(self._bucket.location.bucket)
-        if endpoint.host.endswith(_SLOW_STORES):
-            summary = f"{endpoint.origin} allows one write a second to an object, and every commit writes `head`."
-            return Diagnosis("endpoint", Severity.WARNING, summary, "Use Amazon S3 or MinIO.")
-        return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
 
     async def _read(self) -> Diagnosis:
         head = await self._ask(Action.READ, lambda s: self._bucket.get("head", timeout_s=s, length=1), 404)
@@ -187,6 +181,13 @@ class _Examination:
     async def _ask(self, action: Action, send: Callable[[float], Awaitable[T | Unknown]], *final: int) -> T | Unknown:
         """S3's own refusal with one of the `final` statuses is not tried again."""
         return await self._client.ask(action, send, self._deadline, lambda it: bool(it.code) and it.status in final)
+
+
+def _endpoint(endpoint: Endpoint) -> Diagnosis:
+    if endpoint.host.endswith(_SLOW_STORES):
+        summary = f"{endpoint.origin} allows one write a second to an object, and every commit writes `head`."
+        return Diagnosis("endpoint", Severity.WARNING, summary, "Use Amazon S3 or MinIO.")
+    return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
 
 
 def _clock(ahead_s: float) -> Diagnosis:

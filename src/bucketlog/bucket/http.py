@@ -2,10 +2,13 @@
 
 import asyncio
 import io
+import math
 import socket
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from itertools import islice
 from typing import cast
 
 import httptools
@@ -21,7 +24,10 @@ _WRITE_BYTES = 32 << 10  # an upload goes in slices, so that its progress can be
 # The kernels' own numbers: a Python that was built against old headers, as conda-forge's is, has no name for them.
 _TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 
-MAX_IDLE_S = 4.0  # S3 closes idle connections after 5 s or more, and a request that crosses the close is lost
+_MAX_IDLE_S = 18.0  # S3 closes an idle connection after about 20 s
+_CLOSING_MARGIN_S = 1.0  # a request that crosses a server's close is lost
+_ERRORS_BEFORE_MOVING = 3
+_WELL_MANNERED = b"AmazonS3", b"bucketlog-lab"  # servers that say so when they are about to close
 
 
 class Reply(Struct, gc=False):
@@ -41,10 +47,12 @@ class _Received(Struct):
 
 
 class Connection(asyncio.BufferedProtocol):
+    """It is closed whenever a request ends without its whole reply, so no request can get another's."""
+
     _transport: asyncio.Transport
     _socket: socket.socket
 
-    def __init__(self, now: Callable[[], float], scratch: memoryview) -> None:
+    def __init__(self, now: Callable[[], float], scratch: memoryview, ip: str) -> None:
         """Connections on one event loop may share `scratch`, since each read is parsed at once."""
         self._now = now
         self._scratch = scratch
@@ -58,7 +66,10 @@ class Connection(asyncio.BufferedProtocol):
         self._may_write = True
         self._timeout_s = self._give_up_at = self._sent_at = self._received_at = 0.0
         self._closed = False
-        self.idle_since = 0.0
+        self.ip = ip
+        self.server_errors = 0  # in a row
+        self.idle_since = math.inf  # until the next reply begins
+        self.hung_up_after_s = 0.0  # how long it had been idle when the server closed it
 
     @property
     def is_open(self) -> bool:
@@ -123,6 +134,10 @@ class Connection(asyncio.BufferedProtocol):
         elif self._answer is not None:
             self.close(f"timed out after {self._now() - self._sent_at:.1f} s")
 
+    def _note_hang_up(self) -> None:
+        if not self._closed:
+            self.hung_up_after_s = self._now() - self.idle_since
+
     def _write_more(self) -> None:
         while self._unsent and self._may_write and self.is_open:
             piece, self._unsent = self._unsent[:_WRITE_BYTES], self._unsent[_WRITE_BYTES:]
@@ -159,9 +174,11 @@ class Connection(asyncio.BufferedProtocol):
             self._moved(nbytes)
 
     def eof_received(self) -> None:
+        self._note_hang_up()
         self.close("the connection closed before the whole reply arrived")
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._note_hang_up()
         self._closed = True
         self.close(f"the connection broke before the whole reply arrived ({exc or 'closed'})")
 
@@ -177,7 +194,7 @@ class Connection(asyncio.BufferedProtocol):
     def on_message_begin(self) -> None:
         if self._answer is None:
             self.close()  # nobody asked
-        self._headers = {}
+        self._headers, self.idle_since = {}, math.inf
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self._headers[name.lower()] = value
@@ -200,71 +217,111 @@ class Connection(asyncio.BufferedProtocol):
 
 
 class Pool:
-    """A request takes an idle connection or opens its own. It never queues, and is never resent."""
+    """A request takes an idle connection, or else opens one and takes the first that is ready. It is never resent.
+
+    A new connection costs a far client two round trips, so connections are kept for as long as they are safe to use.
+    """
 
     def __init__(self, dialer: Dialer, now: Callable[[], float]) -> None:
         self.endpoint = dialer.endpoint
         self._dialer = dialer
         self._now = now
-        self._scratch = memoryview(bytearray(_SCRATCH_BYTES))
+        self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)))
         self._idle: dict[Connection, asyncio.TimerHandle] = {}  # oldest first, each with the timer that closes it
-        self._unclaimed_dials: set[asyncio.Task[Connection | Unknown]] = set()
-        self._closed = False
+        self._dials: dict[asyncio.Task[Connection | Unknown], asyncio.Future[Connection | Unknown]] = {}  # and for whom
+        self._server_closes_after_s = math.inf
+        self._was_unanswered = self._closed = False
 
     async def request(self, head: bytes, body: bytes, timeout_s: float) -> Reply | Unknown:
         connection = self._take_idle() or await self._dial(timeout_s)
         if isinstance(connection, Unknown):
             return connection
-        reply = await connection.exchange(head, body, timeout_s)
-        if isinstance(reply, Reply) and _may_hang_up(reply.status, body):
+        reply = await connection.exchange(self._dialer.addressed(head), body, timeout_s)
+        if isinstance(reply, Unknown):
+            self._note_silence(connection)
+            return reply
+        self._was_unanswered = False
+        connection.server_errors = connection.server_errors + 1 if reply.status >= 500 else 0
+        if connection.server_errors >= _ERRORS_BEFORE_MOVING:
+            self._dialer.host.avoid(connection.ip)
+            connection.close()
+        elif _may_hang_up(reply, body):
             connection.close()
         self._keep(connection)
         return reply
 
     def close(self) -> None:
-        """Requests under way finish, and then close their connections."""
+        """Requests that have been sent finish, and then close their connections."""
         self._closed = True
-        for dial in self._unclaimed_dials:
+        for dial in self._dials:
             dial.cancel()
-        for connection in list(self._idle):
-            self._drop(connection)
+        self._dialer.host.close()
+        self._drop(*self._idle)
 
     async def _dial(self, timeout_s: float) -> Connection | Unknown:
-        # A cancelled request leaves its handshake to finish for the next: uvloop logs an error if one is cut short.
-        dial = asyncio.create_task(self._dialer.connect(lambda: Connection(self._now, self._scratch), timeout_s))
+        dial = asyncio.create_task(self._dialer.connect(self._new_connection, timeout_s))
+        waiter: asyncio.Future[Connection | Unknown] = asyncio.get_running_loop().create_future()
+        self._dials[dial] = waiter
+        dial.add_done_callback(self._dialled)
         try:
-            return await asyncio.shield(dial)
-        except asyncio.CancelledError:
-            self._unclaimed_dials.add(dial)
-            dial.add_done_callback(self._adopt)
+            return await waiter
+        except asyncio.CancelledError:  # the handshake goes on, for a later request
+            if not waiter.cancelled() and isinstance(connection := waiter.result(), Connection):
+                self._keep(connection)
             raise
 
-    def _adopt(self, dial: asyncio.Task[Connection | Unknown]) -> None:
-        self._unclaimed_dials.discard(dial)
-        if not dial.cancelled() and not dial.exception() and isinstance(connection := dial.result(), Connection):
-            self._keep(connection)
+    def _dialled(self, dial: asyncio.Task[Connection | Unknown]) -> None:
+        waiter = self._dials.pop(dial)
+        result: Connection | Unknown = Unknown(Hint.UNSENT, "the connection was abandoned")
+        if not dial.cancelled():
+            error = dial.exception()
+            result = Unknown(Hint.UNSENT, f"cannot connect ({error!r})") if error else dial.result()
+        if not waiter.done():
+            waiter.set_result(result)
+        elif isinstance(result, Connection):
+            self._keep(result)
 
     def _keep(self, connection: Connection) -> None:
         if self._closed or not connection.is_open:
             connection.close()
+        elif waiter := next((waiter for waiter in self._dials.values() if not waiter.done()), None):
+            waiter.set_result(connection)
         else:
             connection.idle_since = self._now()
-            self._idle[connection] = asyncio.get_running_loop().call_later(MAX_IDLE_S, self._drop, connection)
+            self._idle[connection] = asyncio.get_running_loop().call_later(_MAX_IDLE_S, self._drop, connection)
 
     def _take_idle(self) -> Connection | None:
         while self._idle:
-            connection, timer = self._idle.popitem()
-            timer.cancel()
-            if connection.is_open and self._now() - connection.idle_since < MAX_IDLE_S:  # timers miss a suspend
+            # The newest two take turns, so that a poll keeps a spare alive for the write that overlaps it.
+            *_, connection = islice(reversed(self._idle), 2)
+            idle_s = self._now() - connection.idle_since  # timers miss a suspend
+            is_closing = abs(idle_s - self._server_closes_after_s) < _CLOSING_MARGIN_S
+            if connection.is_open and idle_s < _MAX_IDLE_S and not is_closing:
+                self._idle.pop(connection).cancel()
                 return connection
-            connection.close()
+            self._drop(connection)
         return None
 
-    def _drop(self, connection: Connection) -> None:
-        self._idle.pop(connection).cancel()
-        connection.close()
+    def _drop(self, *connections: Connection) -> None:
+        for connection in connections:
+            self._idle.pop(connection).cancel()
+            self._learn_idle_limit(connection)
+            connection.close()
+
+    def _learn_idle_limit(self, connection: Connection) -> None:
+        if connection.hung_up_after_s > 2 * _CLOSING_MARGIN_S:
+            self._server_closes_after_s = connection.hung_up_after_s
+
+    def _note_silence(self, connection: Connection) -> None:
+        self._learn_idle_limit(connection)
+        self._dialer.host.avoid(connection.ip)
+        if self._was_unanswered:  # the others are probably dead too, as after a change of network
+            self._drop(*self._idle)
+        self._was_unanswered = True
 
 
-def _may_hang_up(status: int, sent_body: bytes) -> bool:
+def _may_hang_up(reply: Reply, sent_body: bytes) -> bool:
     """Servers close without warning after a refusal that left a body unread. MinIO does after most 4xx replies."""
-    return status >= 300 if sent_body else 400 <= status < 500 and status not in (404, 429)
+    if reply.status in (409, 412) and reply.headers.get(b"server") in _WELL_MANNERED:
+        return len(sent_body) > _WRITE_BYTES
+    return reply.status >= 300 if sent_body else 400 <= reply.status < 500 and reply.status not in (404, 429)

@@ -1,6 +1,7 @@
 """Judges S3's replies. Whatever falls short of evidence becomes `Unknown`."""
 
 import re
+from contextlib import suppress
 from typing import TYPE_CHECKING, Final
 from urllib.parse import unquote_plus
 
@@ -8,6 +9,8 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.settings import Endpoint, parse_endpoint
+from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
     from xml.etree.ElementTree import Element
@@ -130,6 +133,14 @@ def bucket_region(reply: Reply) -> str:
     """Where a refusal says that the bucket is."""
     named = reply.headers.get(b"x-amz-bucket-region", b"").decode("latin-1")
     return named or _error_field(reply.body.decode("latin-1"), "Region")
+
+
+def redirect_target(reply: Reply, key_path: str) -> Endpoint | None:
+    """Where a 307 says that the whole bucket is."""
+    url = reply.headers.get(b"location", b"").decode("latin-1").partition("?")[0]
+    with suppress(InvalidInput):
+        return parse_endpoint(url.removesuffix(key_path), "") if url.endswith(key_path) else None
+    return None
 
 
 def _error_field(text: str, name: str) -> str:

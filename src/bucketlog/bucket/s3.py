@@ -6,18 +6,18 @@ import hashlib
 import os
 import re
 from collections.abc import Callable, Mapping, Sequence
-from functools import cached_property, partial
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import quote
 
 from msgspec.structs import replace
 
 from bucketlog.bucket import replies
-from bucketlog.bucket.credentials import Credentials, CredentialSource
+from bucketlog.bucket.credentials import Credentials, Resolver
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
 from bucketlog.bucket.interface import CREATE, WHATEVER, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
-from bucketlog.bucket.settings import Settings, endpoint_variable, is_region, load_settings, parse_location
+from bucketlog.bucket.settings import Endpoint, Settings, endpoint_variable, is_region, parse_location, proxy_for
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
 from bucketlog.environment import Environment
@@ -31,6 +31,7 @@ T = TypeVar("T")
 MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
+_DETOUR_S = 300.0
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -51,18 +52,20 @@ class S3Bucket:
         if self._replication not in ("", "one-way", "ended"):
             raise InvalidInput(f"BUCKETLOG_REPLICATION must be one-way or ended, not {self._replication[:40]!r}.")
         self._clock = BucketClock()
-        self._credentials = CredentialSource(self._environ, env, self._signing_time)
+        self._resolver = Resolver(self.location.bucket, self._environ, env, self._signing_time)
+        self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
 
-    @cached_property
-    def settings(self) -> Settings:
-        return load_settings(self._environ)
+    @property
+    def settings(self) -> Settings | None:
+        """Known once a request has been sent."""
+        return self._resolver.settings
 
     def twin(self) -> "S3Bucket":
         """For another event loop. It starts with what this one has learnt, and shares nothing that changes."""
         twin = S3Bucket(self.url, self._env, self._environ)
         twin._clock = copy.copy(self._clock)
-        twin._credentials = self._credentials.twin(twin._signing_time)
+        twin._resolver, twin._detour = self._resolver.twin(twin._signing_time), self._detour
         return twin
 
     async def get(
@@ -96,9 +99,7 @@ class S3Bucket:
         escaped = ((self.location.prefix + key).translate(_XML_ESCAPES) for key in keys)
         objects = "".join(f"<Object><Key>{key}</Key></Object>" for key in escaped)
         body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
-        digest = hashlib.md5(body, usedforsecurity=False).digest()
-        headers = {"content-md5": binascii.b2a_base64(digest, newline=False).decode()}
-        return await self._request("POST", None, {"delete": ""}, headers, body, timeout_s, replies.read_batch_delete)
+        return await self._request("POST", None, {"delete": ""}, {}, body, timeout_s, replies.read_batch_delete)
 
     async def configuration(self, name: str, root_tag: str, *, timeout_s: float) -> "Element | Unknown":
         """One of the bucket's own settings, such as `versioning`."""
@@ -121,7 +122,7 @@ class S3Bucket:
     async def close(self) -> None:
         if self._pool is not None:
             self._pool.close()
-        await self._credentials.close()
+        await self._resolver.close()
 
     async def _delete_singly(self, keys: Sequence[str], timeout_s: float) -> Deleted | Unknown:
         for index, key in enumerate(keys):
@@ -142,55 +143,55 @@ class S3Bucket:
     ) -> T | Unknown:
         if key is not None and not self._is_key(key):
             return Unknown(Hint.UNSENT, f"an object's key must be 1 to {MAX_KEY_BYTES} bytes of UTF-8")
-        credentials = await self._credentials.get(timeout_s)
-        if isinstance(credentials, Unknown):
-            return credentials
-        if len(body) < _HASH_IN_THREAD_BYTES:
-            digest = hashlib.sha256(body)
-        else:
-            digest = await self._env.offload(lambda: hashlib.sha256(body))
-        headers["x-amz-content-sha256"] = digest.hexdigest()
-        if method in ("PUT", "POST"):
-            headers["content-length"] = str(len(body))
+        resolved = await self._resolver.get(timeout_s)
+        if isinstance(resolved, Unknown):
+            return resolved
+        settings, credentials = resolved
+        describe = partial(_body_headers, method, body)
+        headers |= describe() if len(body) < _HASH_IN_THREAD_BYTES else await self._env.offload(describe)
+        key_path = "" if key is None else "/" + quote(self.location.prefix + key)
         try:
-            pool = self._pool or self._open_pool()
-            headers["host"] = pool.endpoint.authority
-            path = pool.endpoint.path + ("" if key is None else "/" + quote(self.location.prefix + key))
+            pool = self._pool_for(settings)
+            headers["host"], path = pool.endpoint.authority, pool.endpoint.path + key_path or "/"
             query_text = "&".join([f"{name}={quote(query[name], safe='')}" for name in sorted(query)])
-            region = self.settings.signing_region
-            head = signed_head(method, path or "/", query_text, headers, credentials, region, self._signing_time())
-            reply = await pool.request(head, body, timeout_s)
+            head = signed_head(method, path, query_text, headers, credentials, settings.region, self._signing_time())
         except InvalidInput as error:
             return Unknown(Hint.DENIED, str(error), code="BadSettings")
         except UnicodeEncodeError:
             return Unknown(Hint.UNSENT, "a listing's prefix and start must be UTF-8")
+        reply = await pool.request(head, body, timeout_s)
         if isinstance(reply, Unknown):
+            self._detour = None
             return reply
-        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, credentials, region)
+        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *resolved, key_path)
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer
 
-    def _refusal(self, reply: Reply, credentials: Credentials, signed_region: str) -> Unknown:
+    def _refusal(self, reply: Reply, settings: Settings, credentials: Credentials, key_path: str) -> Unknown:
+        """Acts on what the refusal says, so that the caller's next try can do better."""
         refusal = replies.read_refusal(reply, credentials.redact(reply.body.decode(errors="replace")))
         if refusal.code in replies.BAD_KEY_CODES:
-            self._credentials.rejected()
-            if refusal.code == "ExpiredToken" and self._credentials.renewable:
+            self._resolver.rejected()
+            if refusal.code == "ExpiredToken" and self._resolver.renewable:
                 return replace(refusal, hint=Hint.FAILED)
+        if refusal.code == "TemporaryRedirect":
+            target = replies.redirect_target(reply, key_path)
+            if target and target.tls >= settings.endpoint.tls:
+                self._detour = target, self._env.now() + _DETOUR_S
         region = replies.bucket_region(reply)
-        if refusal.code not in replies.WRONG_REGION_CODES or not is_region(region) or region == signed_region:
+        if refusal.code not in replies.WRONG_REGION_CODES or not is_region(region) or region == settings.region:
             return refusal
-        detail = f"the bucket is in {region}, not {signed_region}; set AWS_REGION={region}"
-        if self.settings.region is None:
-            self.settings = replace(self.settings, region=region)
-            self._open_pool()
-        hint = Hint.FAILED if self.settings.region == region else Hint.DENIED
-        return Unknown(hint, detail, reply.status, refusal.code)
+        self._resolver.move_to(region)
+        detail = f"the bucket is in {region}, not {settings.region}; set AWS_REGION={region}"
+        return Unknown(Hint.FAILED, detail, reply.status, refusal.code)
 
-    def _open_pool(self) -> Pool:
-        if self._pool is not None:
-            self._pool.close()
-        self._pool = Pool(Dialer(self.settings, self.location.bucket, self._env), self._env.now)
+    def _pool_for(self, settings: Settings) -> Pool:
+        endpoint = self._detour[0] if self._detour and self._env.now() < self._detour[1] else settings.endpoint
+        if self._pool is None or self._pool.endpoint != endpoint:
+            if self._pool is not None:
+                self._pool.close()
+            self._pool = Pool(Dialer(endpoint, proxy_for(self._environ, endpoint), settings.ca_bundle), self._env.now)
         return self._pool
 
     def _signing_time(self) -> float:
@@ -201,3 +202,11 @@ class S3Bucket:
             return bool(key) and len((self.location.prefix + key).encode()) <= MAX_KEY_BYTES
         except UnicodeEncodeError:
             return False
+
+
+def _body_headers(method: str, body: bytes) -> dict[str, str]:
+    headers = {"x-amz-content-sha256": hashlib.sha256(body).hexdigest()}
+    if method in ("PUT", "POST"):  # a batch delete needs the MD5, and so does every PUT under Object Lock
+        md5 = binascii.b2a_base64(hashlib.md5(body, usedforsecurity=False).digest(), newline=False)
+        headers |= {"content-length": str(len(body)), "content-md5": md5.decode()}
+    return headers

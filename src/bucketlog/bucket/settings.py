@@ -1,20 +1,25 @@
-"""Where a store is: its URL, and the usual AWS settings that lead to it."""
+"""Where a store is: its URL, and the AWS settings that lead to it.
 
+Only the plainest settings are read here, which spares a command the import of botocore. It resolves all others.
+"""
+
+import binascii
 import os
 import re
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 from msgspec import Struct
 
 from bucketlog.errors import InvalidInput
 
-if TYPE_CHECKING:
-    from configparser import RawConfigParser
-
 _DEFAULT_REGION = "us-east-1"
 MAX_PREFIX_BYTES = 512  # half of S3's limit on a key
+
+_PLAIN_REGION = r"(us|eu|ap|sa|ca|me|af|il|mx)-[a-z]+-\d+"  # in AWS's standard partition
+_PLAIN_SETTING = r"region|endpoint_url|ca_bundle|output|cli_\w+|aws_(access_key_id|secret_access_key|session_token)"
+_CREDENTIAL_SETTING = r"(role|sso|credential|login|web_identity|mfa)_\w+|source_profile|external_id|duration_seconds"
+_UNUSUAL_VARIABLES = ("AWS_USE_", "AWS_IGNORE_", "AWS_S3_", "AWS_DEFAULTS_MODE", "AWS_DEFAULT_PROFILE", "AWS_DATA_PATH")
 
 
 class Location(Struct, frozen=True):
@@ -33,50 +38,30 @@ class Endpoint(Struct, frozen=True):
     path: str = ""  # what precedes the slash and the key in a request
 
     @property
+    def address(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    @property
     def authority(self) -> str:
-        host = f"[{self.host}]" if ":" in self.host else self.host
-        return host if self.port == (443 if self.tls else 80) else f"{host}:{self.port}"
+        return self.address.removesuffix(":443" if self.tls else ":80")
 
     @property
     def origin(self) -> str:
         return f"{'https' if self.tls else 'http'}://{self.authority}"
 
 
+class Proxy(Struct, frozen=True):
+    endpoint: Endpoint
+    variable: str  # what messages call it, since its URL may hold a password
+    login_header: str
+
+
 class Settings(Struct, frozen=True):
-    region: str | None
-    custom_endpoint: Endpoint | None
+    """Where requests for the bucket go, and the region that they are signed for."""
+
+    endpoint: Endpoint
+    region: str
     ca_bundle: str | None
-    proxy_url: str
-    no_proxy: str
-
-    @property
-    def signing_region(self) -> str:
-        return self.region or _DEFAULT_REGION
-
-    def endpoint(self, bucket: str) -> Endpoint:
-        if custom := self.custom_endpoint:
-            return Endpoint(custom.tls, custom.host, custom.port, f"{custom.path}/{bucket}")
-        region = self.signing_region
-        host = f"s3.{region}.amazonaws.com{'.cn' if region.startswith('cn-') else ''}"
-        if re.fullmatch(r"[a-z0-9-]+", bucket):
-            return Endpoint(True, f"{bucket}.{host}", 443)
-        return Endpoint(True, host, 443, f"/{bucket}")  # AWS's certificate does not cover a name with dots
-
-    def proxy_for(self, endpoint: Endpoint) -> str | None:
-        if not endpoint.tls or not self.proxy_url:
-            return None
-        exempt = [name.strip().lstrip(".").lower() for name in self.no_proxy.split(",")]
-        hosts = (f".{endpoint.host}", f".{endpoint.authority}")
-        if any(name == "*" or host.endswith(f".{name}") for name in filter(None, exempt) for host in hosts):
-            return None
-        url = self.proxy_url if "://" in self.proxy_url else f"http://{self.proxy_url}"
-        try:
-            parts = urlsplit(url)
-            if parts.scheme == "http" and parts.hostname and parts.port != 0:
-                return url
-        except ValueError:
-            pass
-        raise InvalidInput("HTTPS_PROXY must look like http://host:port or http://user:password@host:port.")
 
 
 def parse_location(url: str) -> Location:
@@ -98,36 +83,73 @@ def parse_location(url: str) -> Location:
     return Location(bucket, f"{prefix}/" if prefix else "")
 
 
-def load_settings(environ: Mapping[str, str]) -> Settings:
-    """Variables beat the profile, as in the AWS tools."""
-    profile = _read_profile(environ)
-    region = environ.get("AWS_REGION") or environ.get("AWS_DEFAULT_REGION") or profile.get("region") or None
-    if region and not is_region(region):
+def plain_settings(environ: Mapping[str, str], bucket: str, region: str | None) -> Settings | None:
+    """None if botocore must decide. Variables beat the profile, and the `region` that a bucket named beats both."""
+    profile = _plain_profile(environ)
+    if profile is None or not all(re.fullmatch(f"{_PLAIN_SETTING}|{_CREDENTIAL_SETTING}", name) for name in profile):
+        return None
+    region = region or environ.get("AWS_REGION") or environ.get("AWS_DEFAULT_REGION") or profile.get("region")
+    if not is_region(region := region or _DEFAULT_REGION):
         raise InvalidInput(f"{region!r} is not a region. Set AWS_REGION to a name such as eu-west-1.")
-    endpoint = endpoint_variable(environ)
-    if endpoint is None and profile.get("endpoint_url"):
-        endpoint = _parse_endpoint(profile["endpoint_url"], "The profile's endpoint_url")
-    return Settings(
-        region=region,
-        custom_endpoint=endpoint,
-        ca_bundle=environ.get("AWS_CA_BUNDLE") or profile.get("ca_bundle") or None,
-        proxy_url=environ.get("https_proxy") or environ.get("HTTPS_PROXY", ""),
-        no_proxy=environ.get("no_proxy") or environ.get("NO_PROXY", ""),
-    )
+    if custom := custom_endpoint(environ):
+        endpoint = Endpoint(custom.tls, custom.host, custom.port, f"{custom.path}/{bucket}")
+    elif not re.fullmatch(_PLAIN_REGION, region) or "--" in bucket or (environ.get("AWS_PROFILE") and not profile):
+        return None  # the last may be a mistyped profile, whose requests must not go to AWS
+    elif re.fullmatch(r"[a-z0-9-]+", bucket):
+        endpoint = Endpoint(True, f"{bucket}.s3.{region}.amazonaws.com", 443)
+    else:  # AWS's certificate does not cover a name with dots
+        endpoint = Endpoint(True, f"s3.{region}.amazonaws.com", 443, f"/{bucket}")
+    ca_bundle = environ.get("AWS_CA_BUNDLE") or profile.get("ca_bundle") or environ.get("REQUESTS_CA_BUNDLE")
+    return Settings(endpoint, region, ca_bundle or None)
+
+
+def plain_profile_keys(environ: Mapping[str, str]) -> tuple[str, str, str] | None:
+    """The profile's key id, secret and token, unless any setting might make botocore prefer others."""
+    profile = _plain_profile(environ) or {}
+    if "AWS_WEB_IDENTITY_TOKEN_FILE" in environ or not all(re.fullmatch(_PLAIN_SETTING, name) for name in profile):
+        return None
+    keys = _read_file(environ, "AWS_SHARED_CREDENTIALS_FILE", "credentials").get(_profile_name(environ), {})
+    key_id, secret = keys.get("aws_access_key_id"), keys.get("aws_secret_access_key")
+    return (key_id, secret, keys.get("aws_session_token", "")) if profile and key_id and secret else None
+
+
+def proxy_for(environ: Mapping[str, str], endpoint: Endpoint) -> Proxy | None:
+    """As in the AWS tools, except that a plain server on this machine is never reached through a proxy."""
+    variable = "HTTPS_PROXY" if endpoint.tls else "HTTP_PROXY"
+    url, no_proxy = (environ.get(name.lower(), environ.get(name, "")) for name in (variable, "NO_PROXY"))
+    exempt = filter(None, [name.strip().lstrip(".").lower() for name in no_proxy.split(",")])
+    hosts = f".{endpoint.host}", f".{endpoint.address}"
+    if not url or any(name == "*" or host.endswith(f".{name}") for name in exempt for host in hosts):
+        return None
+    if not endpoint.tls and re.fullmatch(r"localhost|127\.[\d.]+|::1", endpoint.host):
+        return None
+    scheme, _, rest = url.rpartition("://")
+    login, _, address = rest.rpartition("@")
+    encoded = binascii.b2a_base64(unquote(login if ":" in login else f"{login}:").encode(), newline=False).decode()
+    header = f"proxy-authorization: Basic {encoded}\r\n" if login else ""
+    return Proxy(parse_endpoint(f"{scheme or 'http'}://{address}", f"The address in {variable}"), variable, header)
 
 
 def is_region(text: str) -> bool:
     return bool(re.fullmatch(r"[A-Za-z0-9_-]{1,63}", text))
 
 
+def custom_endpoint(environ: Mapping[str, str]) -> Endpoint | None:
+    """The server that a variable or the profile names in place of AWS."""
+    if custom := endpoint_variable(environ):
+        return custom
+    url = (_plain_profile(environ) or {}).get("endpoint_url")
+    return parse_endpoint(url, "The profile's endpoint_url") if url else None
+
+
 def endpoint_variable(environ: Mapping[str, str]) -> Endpoint | None:
     for name in ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"):
         if url := environ.get(name):
-            return _parse_endpoint(url, name)
+            return parse_endpoint(url, name)
     return None
 
 
-def _parse_endpoint(url: str, source: str) -> Endpoint:
+def parse_endpoint(url: str, source: str) -> Endpoint:
     refusal = InvalidInput(f"{source} must look like https://host or http://host:port, with no credentials in it.")
     try:
         parts = urlsplit(url.strip())
@@ -141,33 +163,25 @@ def _parse_endpoint(url: str, source: str) -> Endpoint:
     return Endpoint(tls, parts.hostname, port or (443 if tls else 80), parts.path.rstrip("/"))
 
 
-def plain_profile_keys(environ: Mapping[str, str]) -> tuple[str, str, str] | None:
-    """The key id, secret and token in the credentials file, unless any setting might make botocore prefer others."""
-    if "AWS_WEB_IDENTITY_TOKEN_FILE" in environ or "AWS_DEFAULT_PROFILE" in environ:
-        return None
-    try:
-        file, configured = _read_file(environ, "AWS_SHARED_CREDENTIALS_FILE", "credentials"), _read_profile(environ)
-        config = _read_file(environ, "AWS_CONFIG_FILE", "config")
-    except InvalidInput:
-        return None
-    if config and not all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in config.sections()):
-        return None  # botocore also understands quoted and oddly spaced names
-    name = _profile_name(environ)
-    keys = dict(file.items(name)) if file and file.has_section(name) else {}
-    if any(re.search("role|sso|identity|credential|login|security", setting) for setting in (*configured, *keys)):
-        return None
-    key_id, secret = keys.get("aws_access_key_id"), keys.get("aws_secret_access_key")
-    return (key_id, secret, keys.get("aws_session_token", "")) if key_id and secret else None
-
-
 def _profile_name(environ: Mapping[str, str]) -> str:
-    return environ.get("AWS_PROFILE") or environ.get("AWS_DEFAULT_PROFILE") or "default"
+    return environ.get("AWS_PROFILE") or "default"
 
 
-def _read_file(environ: Mapping[str, str], variable: str, usual_name: str) -> "RawConfigParser | None":
-    path = os.path.expanduser(environ.get(variable) or f"{environ.get('HOME') or '~'}/.aws/{usual_name}")
-    if not os.path.isfile(path):
+def _plain_profile(environ: Mapping[str, str]) -> dict[str, str] | None:
+    """The profile's settings in both files. None if botocore might read a variable or a section's name otherwise."""
+    config, name = _read_file(environ, "AWS_CONFIG_FILE", "config"), _profile_name(environ)
+    is_plain = all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in config)
+    if not is_plain or any(variable.startswith(_UNUSUAL_VARIABLES) for variable in environ):
         return None
+    titles = (f"profile {name}", "default") if name == "default" else (f"profile {name}",)
+    configured = next((config[title] for title in reversed(config) if title in titles), {})
+    return configured | _read_file(environ, "AWS_SHARED_CREDENTIALS_FILE", "credentials").get(name, {})
+
+
+def _read_file(environ: Mapping[str, str], variable: str, usual_name: str) -> dict[str, dict[str, str]]:
+    path = os.path.expanduser(environ.get(variable) or f"{environ.get('HOME') or '~'}/.aws/{usual_name}")
+    if not os.path.isfile(path := os.path.expandvars(path)):
+        return {}
     import configparser
 
     config = configparser.RawConfigParser(strict=False)
@@ -176,16 +190,4 @@ def _read_file(environ: Mapping[str, str], variable: str, usual_name: str) -> "R
     except (configparser.Error, UnicodeError):
         # The parser's message quotes the line, which may hold a secret.
         raise InvalidInput(f"{path} is not a valid AWS config file. Check it with `aws configure list`.") from None
-    return config
-
-
-def _read_profile(environ: Mapping[str, str]) -> dict[str, str]:
-    if (config := _read_file(environ, "AWS_CONFIG_FILE", "config")) is None:
-        return {}
-    name = _profile_name(environ)
-    sections = ["default", "profile default"] if name == "default" else [f"profile {name}"]
-    profile = {key: value for section in sections if section in config for key, value in config.items(section)}
-    for_s3 = config.get(f"services {profile.get('services')}", "s3", fallback="")
-    if found := re.search(r"^endpoint_url\s*=\s*(\S+)", for_s3, re.MULTILINE):
-        profile["endpoint_url"] = found[1]
-    return profile
+    return {section: dict(config.items(section)) for section in config.sections()}

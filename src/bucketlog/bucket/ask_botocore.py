@@ -1,0 +1,109 @@
+"""A program that prints botocore's endpoint and keys, as JSON. `credentials.py` runs it, and says which it needs."""
+
+import json
+import os
+import sys
+from contextlib import suppress
+from typing import Any
+
+import botocore.session
+from botocore import exceptions
+from botocore.utils import JSONFileCache
+
+_NONE_FOUND = (
+    "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or run `aws sso login`"
+)
+_TRANSIENT = (exceptions.ConnectionError, exceptions.HTTPClientError, exceptions.CredentialRetrievalError)
+_CACHED_PROVIDERS = "assume-role", "assume-role-with-web-identity", "sso"
+_METADATA_TRIES = "3"
+
+
+class _Cache(JSONFileCache):  # type: ignore[misc]
+    """The AWS CLI's own, whose files only the user can read. One MFA code then serves both programs."""
+
+    def __init__(self, is_trusted: bool) -> None:
+        super().__init__(os.path.expanduser("~/.aws/cli/cache"))
+        self._is_trusted = is_trusted
+
+    def __contains__(self, key: str) -> bool:
+        with suppress(KeyError):  # also for a file that is half written
+            return self._is_trusted and bool(self[key])
+        return False
+
+    def __setitem__(self, key: str, value: object) -> None:
+        with suppress(OSError):  # a container often has ~/.aws read-only
+            super().__setitem__(key, value)
+
+
+class _Intercepted(BaseException):
+    """Carries a request out of botocore, unsent."""
+
+
+def look_up(bucket: str, region: str | None, wants_settings: bool, wants_keys: bool, were_rejected: bool) -> object:
+    found: dict[str, object] = {}
+    session = botocore.session.Session()
+    if os.environ.get("AWS_REGION"):  # the CLI reads this variable, but botocore does not
+        session.set_config_variable("region", os.environ["AWS_REGION"])
+    try:
+        if wants_settings:
+            found["route"] = _route(session, bucket, region)
+    except Exception as error:
+        return {"problem": _explain(error), "code": "BadSettings"}
+    try:
+        return found | (_keys(session, were_rejected) if wants_keys else {})
+    except Exception as error:
+        return found | {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
+
+
+def _route(session: Any, bucket: str, region: str | None) -> tuple[str, str, str | None]:
+    """Has botocore make a request, and reads the URL and the signing region off it."""
+
+    def intercept(request: Any, **_: object) -> None:
+        raise _Intercepted(request)
+
+    region = region or session.get_config_variable("region") or "us-east-1"
+    client = session.create_client("s3", region, aws_access_key_id="none", aws_secret_access_key="none")
+    client.meta.events.register_first("before-send.s3", intercept)
+    try:
+        client.list_objects_v2(Bucket=bucket)
+    except _Intercepted as intercepted:
+        [request] = intercepted.args
+    scope = request.headers.get("Authorization", b"").decode().split("/")
+    ca_bundle = session.get_config_variable("ca_bundle") or os.environ.get("REQUESTS_CA_BUNDLE")
+    return request.url.partition("?")[0], scope[2] if len(scope) > 4 else region, ca_bundle
+
+
+def _keys(session: Any, were_rejected: bool) -> dict[str, object]:
+    if "metadata_service_num_attempts" not in session.get_scoped_config():  # one miss would look like no credentials
+        os.environ.setdefault("AWS_METADATA_SERVICE_NUM_ATTEMPTS", _METADATA_TRIES)
+    for name in _CACHED_PROVIDERS:
+        session.get_component("credential_provider").get_provider(name).cache = _Cache(not were_rejected)
+    found = session.get_credentials()
+    if found is None:
+        return {"problem": _NONE_FOUND}
+    keys = found.get_frozen_credentials()
+    credentials = {"key_id": keys.access_key, "secret": keys.secret_key, "token": keys.token or ""}
+    if expiry := getattr(found, "_expiry_time", None):  # botocore has no public name for it
+        credentials["expires"] = expiry.timestamp()
+    return {"credentials": credentials}
+
+
+def _explain(error: Exception) -> str:
+    if isinstance(error, exceptions.CredentialRetrievalError):
+        # Its text quotes the provider's output, which may hold a secret.
+        return f"the {error.kwargs['provider']} provider failed; `aws sts get-caller-identity` shows why"
+    if isinstance(error, EOFError):
+        return "the profile needs an MFA code, and there is no terminal; run one command at a terminal first"
+    if isinstance(error, exceptions.BotoCoreError | exceptions.ClientError):
+        return str(error)
+    return f"a setting or the answer of a source is unusable ({type(error).__name__})"
+
+
+def _is_transient(error: Exception) -> bool:
+    if isinstance(error, exceptions.ClientError):
+        return bool(error.response["ResponseMetadata"]["HTTPStatusCode"] >= 500)
+    return isinstance(error, _TRANSIENT)
+
+
+if __name__ == "__main__":
+    print(json.dumps(look_up(*json.loads(sys.argv[1]))))

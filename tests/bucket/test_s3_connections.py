@@ -1,0 +1,160 @@
+"""Which connection and which address a request takes, and where redirects send it."""
+
+import asyncio
+import socket
+import threading
+
+import pytest
+from bucket.scripted_server import KEYS, refusal, reply
+
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored
+from bucketlog.environment import Environment
+
+ON_BOTH_LOOPS = True
+WAIT = {"timeout_s": 30}
+OK = reply(etag='"e"')
+
+
+class Stepped(Environment):
+    now_s = 0.0
+
+    def now(self):
+        return self.now_s
+
+
+def ports(server):
+    return [request.port for request in server.requests]
+
+
+async def open_connections(bucket, server, count):
+    all_open = threading.Barrier(count)
+    server.answer = lambda _: [all_open.wait(30), OK][1]
+    await asyncio.gather(*(bucket.get("k", **WAIT) for _ in range(count)))
+    server.answer = lambda _: OK
+
+
+async def test_polls_keep_a_spare_connection_alive(scripted):
+    bucket, server = scripted(OK, env := Stepped())
+    await open_connections(bucket, server, 2)
+    for env.now_s in range(100):
+        await bucket.get("k", **WAIT)
+    await open_connections(bucket, server, 2)
+    assert len(set(ports(server))) == 2
+
+
+async def test_no_request_is_sent_when_the_server_is_about_to_close(scripted):
+    bucket, server = scripted(OK, env := Stepped())
+    await bucket.get("k", **WAIT)
+    server.answer, env.now_s = lambda _: None, 10
+    assert (await bucket.get("k", **WAIT)).hint is Hint.FAILED
+    server.answer = lambda _: OK
+    for env.now_s in 10, 18, 27.8, 42:
+        await bucket.get("k", **WAIT)
+    _, _, new, after_8_s, after_10_s, after_14_s = ports(server)
+    assert new == after_8_s != after_10_s == after_14_s
+
+
+@pytest.mark.parametrize(("name", "connections"), [("AmazonS3", 1), ("MinIO", 2)])
+async def test_a_lost_race_keeps_the_connection_where_that_is_safe(scripted, name, connections):
+    bucket, server = scripted(refusal(412, "PreconditionFailed", server=name))
+    for _ in range(2):
+        await bucket.put("k", b"x", replaces=CREATE, **WAIT)
+    assert len(set(ports(server))) == connections
+
+
+async def test_a_connection_that_keeps_failing_is_left(scripted):
+    bucket, server = scripted(lambda request: refusal(500, "InternalError") if request.port == ports(server)[0] else OK)
+    answers = [await bucket.get("k", **WAIT) for _ in range(5)]
+    assert [isinstance(answer, Fetched) for answer in answers] == [False, False, False, True, True]
+
+
+async def test_after_a_change_of_network_the_idle_connections_are_not_all_tried(scripted):
+    bucket, server = scripted(OK)
+    await open_connections(bucket, server, 8)
+    old = ports(server)
+    server.answer = lambda request: b"" if request.port in old else OK
+    assert [(await bucket.get("k", timeout_s=0.1)).hint for _ in range(2)] == [Hint.FAILED] * 2
+    assert isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+@pytest.fixture
+async def named(open_bucket):
+    """A bucket at a name that `look_up` gives loopback addresses for."""
+
+    def start(look_up):
+        async def getaddrinfo(host, port, **options):
+            if host != b"store.invalid":  # uvloop asks about numbers too
+                return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+            return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", address) for address in await look_up()]
+
+        asyncio.get_running_loop().getaddrinfo = getaddrinfo  # the loop ends with the test
+        return open_bucket("s3://b", KEYS | {"AWS_ENDPOINT_URL": "http://store.invalid"})
+
+    return start
+
+
+def addresses(*found):
+    return lambda: asyncio.sleep(0, found)
+
+
+async def test_a_silent_first_address_is_passed_over(serve, named):
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
+        bucket = named(addresses(full.getsockname(), serve(OK).server_address))
+        assert isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+@pytest.mark.parametrize("answer", [None, refusal(500, "InternalError")], ids=["hangs up", "500"])
+async def test_a_failing_address_is_left_for_the_next(serve, named, answer):
+    bucket = named(addresses(serve(answer, host="127.0.0.2").server_address, serve(OK).server_address))
+    answers = [await bucket.get("k", **WAIT) for _ in range(4)]
+    assert not isinstance(answers[0], Fetched) and isinstance(answers[-1], Fetched)
+
+
+async def test_a_slow_resolver_is_waited_for_once(serve, named):
+    server, resolved, lookups = serve(reply(etag='"e"', connection="close")), asyncio.Event(), []
+
+    async def look_up():
+        lookups.append(resolved if not lookups else asyncio.Event())  # only the first ever ends
+        await lookups[-1].wait()
+        return [server.server_address]
+
+    bucket = named(look_up)
+    assert [(await bucket.get("k", timeout_s=0.2)).hint for _ in range(3)] == [Hint.UNSENT] * 3
+    assert len(lookups) == 1
+    resolved.set()
+    for _ in range(3):
+        assert isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+@pytest.mark.parametrize("variables", [{}, {"AWS_REGION": "us-east-2"}, {"AWS_USE_FIPS_ENDPOINT": "false"}])
+async def test_the_bucket_is_followed_to_its_region(scripted, variables):
+    moved = refusal(301, "PermanentRedirect", x_amz_bucket_region="eu-west-1")
+    bucket, _ = scripted(lambda it: OK if "/eu-west-1/s3/" in it.headers["authorization"] else moved, **variables)
+    answer = await bucket.get("k", **WAIT)
+    assert answer.hint is Hint.FAILED and "AWS_REGION=eu-west-1" in answer.detail
+    assert isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+async def test_a_temporary_redirect_is_followed_by_the_next_try_and_only_for_a_while(scripted, serve):
+    other, env = serve(OK), Stepped()
+    bucket, server = scripted(lambda it: refusal(307, "TemporaryRedirect", location=other.endpoint + it.target), env)
+    assert (await bucket.put("a b", b"x", replaces=CREATE, **WAIT)).hint is Hint.FAILED
+    assert await bucket.put("c", b"x", replaces=CREATE, **WAIT) == Stored('"e"')
+    assert [(it.target, it.headers["if-none-match"]) for it in other.requests] == [("/b/p/c", "*")]
+    server.answer, env.now_s = lambda _: OK, 1000
+    await bucket.get("k", **WAIT)
+    assert (len(server.requests), len(other.requests)) == (2, 1)
+
+
+@pytest.mark.parametrize(
+    ("tls", "code", "path"),
+    [(True, "TemporaryRedirect", "/b/k"), (False, "", "/b/k"), (False, "TemporaryRedirect", "/login")],
+)
+async def test_a_redirect_out_of_tls_or_from_a_stranger_is_not_followed(
+    serve, open_bucket, certificate, tls, code, path
+):
+    other = serve(OK)
+    server = serve(refusal(307, code, location=other.endpoint + path), certificate=certificate if tls else None)
+    bucket = open_bucket("s3://b", KEYS | {"AWS_ENDPOINT_URL": server.endpoint, "AWS_CA_BUNDLE": certificate[0]})
+    assert [(await bucket.get("k", **WAIT)).status for _ in range(2)] == [307, 307]
+    assert other.requests == []
