@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, parent_of
+from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
 from waiting import until
 
 import bucketlog
@@ -180,15 +180,44 @@ def test_no_step_of_a_paused_runners_job_acts_beside_the_next_attempt(stage):
     assert [stage.ticks(name) for name in ESCAPES] == counts
 
 
-def test_the_next_command_kills_what_no_keeper_saw_and_nothing_else(stage):
+def sentinel_of(keeper):
+    """It reads a pipe that the keeper writes."""
+    held = {os.readlink(path) for path in Path(f"/proc/{keeper}/fd").iterdir()}
+    siblings = Path(f"/proc/{(watchdog := parent_of(keeper))}/task/{watchdog}/children").read_text().split()
+    [sentinel] = [int(pid) for pid in siblings if int(pid) != keeper and os.readlink(f"/proc/{pid}/fd/0") in held]
+    return sentinel
+
+
+@pytest.mark.parametrize("under", ["lock", "work"])
+@pytest.mark.parametrize("holder_is", ["killed", "stopped"])
+def test_what_no_keeper_saw_dies_with_the_keeper_and_nothing_else_does(stage, under, holder_is):
+    other = stage.lock("sh tick other", name="other")
+    script = f"echo $$ > top.pid; {UNTIL_GO}; {ESCAPE_ALL} wait"
+    holder = stage.lock(script) if under == "lock" else start_runner(stage, script)
+    os.kill(keeper := parent_of(stage.pid("top")), signal.SIGSTOP)
+    holder.send_signal(signal.SIGSTOP)
+    (stage.folder / "go").touch()
+    stage.see_ticking("other", *ESCAPES)
+    if holder_is == "killed":
+        kill_everything_above(stage.pid("top"), holder)
+    else:
+        os.kill(keeper, signal.SIGKILL)
+    stage.see_dead("top", *ESCAPES)
+    stage.see_ticking("other")
+    assert other.poll() is None
+
+
+def test_the_next_command_kills_what_outlived_even_the_sentinel_and_nothing_else(stage):
     other = stage.lock("sh tick other", name="other")
     holder = stage.lock(f"echo $$ > top.pid; {UNTIL_GO}; setsid sh -c 'env -i /bin/sh tick bare & sh tick late'")
-    os.kill(parent_of(stage.pid("top")), signal.SIGSTOP)
+    os.kill(keeper := parent_of(stage.pid("top")), signal.SIGSTOP)
+    os.kill(sentinel_of(keeper), signal.SIGKILL)
     stage.see_ticking("other")
     (stage.folder / "go").touch()
     holder.send_signal(signal.SIGSTOP)
     stage.see_ticking("late", "bare")
     kill_everything_above(stage.pid("top"), holder)
+    stage.see_ticking("late", "bare")
     copy = stage.folder / "copy"
     shutil.copytree(stage.folder / ".bucketlog", copy / ".bucketlog")
     for folder in copy, stage.folder:
@@ -196,6 +225,30 @@ def test_the_next_command_kills_what_no_keeper_saw_and_nothing_else(stage):
     stage.see_dead("late", "bare")
     stage.see_ticking("other")
     assert other.poll() is None
+
+
+def test_commands_in_a_row_share_a_keeper_that_keeps_nothing_of_them(stage):
+    script = "echo $PPID $(ls /proc/$PPID/fd | wc -l) > seen; setsid sleep 600 & exit $0"
+    seen = []
+    for status in range(5):
+        assert run_job(stage, ["sh", "-c", script, str(status)]) == status
+        with pytest.raises(errors.CannotStart):
+            run_job(stage, ["no-such-program"])
+        seen.append(stage.read("seen").split())
+    [keeper] = {int(pid) for pid, _ in seen}
+    assert min(int(count) for _, count in seen[2:]) <= int(seen[0][1])  # a look may add a tripwire
+    assert Path(f"/proc/{keeper}/task/{keeper}/children").read_text() == ""
+    sentinel = sentinel_of(keeper)
+    commands.watchdog.dismiss()
+    until(lambda: not is_alive(keeper) and not is_alive(sentinel))
+
+
+@pytest.mark.parametrize("blow", [signal.SIGSTOP, signal.SIGKILL])
+def test_an_idle_keeper_that_is_stopped_or_killed_costs_no_command(stage, blow):
+    assert run_job(stage, ["sh", "-c", "echo $PPID > keeper"]) == 0
+    os.kill(keeper := int(stage.read("keeper")), blow)
+    until(lambda: is_stopped(keeper) or not is_alive(keeper))
+    assert run_job(stage, ["sh", "-c", "exit 4"]) == 4
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])

@@ -23,7 +23,7 @@ from bucketlog.leases.grants import TOO_LATE, lease_lost
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note, write_note
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
-from bucketlog.supervisor.strays import MARKS_VARIABLE, abandoned_commands, create_marker, kill_strays, mark_of
+from bucketlog.supervisor.strays import abandoned_commands, create_marker, kill_strays
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 from bucketlog.supervisor.watchdog.messages import Order, Times
 from bucketlog.tasks import Signal, to_the_end
@@ -97,7 +97,7 @@ class _Supervisor:
             except OSError as error:
                 cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
                 raise CannotStart(str(cause)) from cause
-            await command.launch(environ, cwd, streams, marker, [self._path, marker_of(self._path)], foreground)
+            await command.launch(environ, cwd, streams, marker, self._path, foreground)
         while foreground and command.group is None and not command.is_over:
             await self._reported.wait()
         if foreground and command.group is not None:
@@ -158,7 +158,6 @@ class _Supervisor:
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
             FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
-            MARKS_VARIABLE: f"{os.environ.get(MARKS_VARIABLE, '')} {mark_of(self._path)}".strip(),
             BOOT_VARIABLE: boot_name(),
         }
 

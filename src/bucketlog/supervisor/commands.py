@@ -16,11 +16,14 @@ from weakref import WeakSet
 
 from bucketlog.environment import UPTIME_CLOCK, inherited_files
 from bucketlog.errors import CannotStart, InvalidInput
-from bucketlog.supervisor.watchdog.messages import Launch, Order, Report, encode, take_messages
+from bucketlog.leases.notes import marker_of
+from bucketlog.supervisor.strays import mark_of
+from bucketlog.supervisor.watchdog.messages import BACKGROUND, FOREGROUND, Launch, Order, Report, encode, take_messages
+from bucketlog.supervisor.watchdog.sentinel import MARKS_VARIABLE
 
 Stream = int | IO[Any] | None
 
-_SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.keeper import serve; serve(int(sys.argv[2]))"
+_SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.server import serve; serve(int(sys.argv[2]))"
 
 # A keeper learns of its holder's death from its socket, so no fork of the holder may keep one open.
 _sockets: WeakSet[socket.socket] = WeakSet()
@@ -58,9 +61,9 @@ class _Watchdog:
             self._running[0].send_signal(signal.SIGCONT)
             return self._running[1]
 
-    def fork_keeper(self, descriptors: list[int]) -> None:
+    def find_keeper(self, descriptors: list[int], is_foreground: bool) -> None:
         with self._lock:
-            socket.send_fds(requests := self.start(), [b"\n"], descriptors)
+            socket.send_fds(requests := self.start(), [FOREGROUND if is_foreground else BACKGROUND], descriptors)
             requests.recv(1)  # macOS can destroy a socket that its sender closes before it has been received
 
     def dismiss(self) -> None:
@@ -107,7 +110,7 @@ class SupervisedCommand:
         cwd: str | os.PathLike[str] | None,
         streams: Sequence[Stream],
         marker: int,
-        notes: Sequence[Path],
+        deadline_file: Path,
         is_foreground: bool,
     ) -> None:
         try:
@@ -118,13 +121,16 @@ class SupervisedCommand:
             folder = None if cwd is None else os.fsencode(os.path.abspath(cwd))
             if folder:
                 variables[b"PWD"] = folder
+            mark, marks = mark_of(deadline_file).encode(), MARKS_VARIABLE.encode()
+            variables[marks] = b" ".join([*os.environb.get(marks, b"").split(), mark])
             self._socket, theirs = _socket_pair()
             self._socket.setblocking(False)
             with theirs, ExitStack() as opened:
                 files = _descriptors(streams, opened)
                 files |= {number: number for number in (inherited_files() if is_foreground else [])}
-                watchdog.fork_keeper([theirs.fileno(), marker, *files.values()])
-            launch = Launch(words, variables, folder, list(files), is_foreground, list(map(os.fsencode, notes)))
+                watchdog.find_keeper([theirs.fileno(), marker, *files.values()], is_foreground)
+            notes = [os.fsencode(deadline_file), os.fsencode(marker_of(deadline_file))]
+            launch = Launch(words, variables, folder, list(files), mark, notes)
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
         except (OSError, ValueError) as error:
             raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error

@@ -1,18 +1,15 @@
-"""Finds and kills what a command left running when its keeper was killed.
+"""The marks of commands, by which the holder or the checkout's next command kills what a killed keeper left.
 
 A keeper holds a lock on its command's marker file, and the command's processes inherit the marker's name.
 """
 
 import fcntl
 import os
-import signal
 from contextlib import suppress
 from pathlib import Path
 
 from bucketlog.leases.notes import is_abandoned, marker_of, remove_note
-from bucketlog.supervisor.watchdog.family import Process, has_proc, read_about, read_process
-
-MARKS_VARIABLE = "BUCKETLOG_MARKS"
+from bucketlog.supervisor.watchdog.sentinel import kill_marked
 
 
 def create_marker(deadline_file: Path) -> int:
@@ -46,26 +43,5 @@ def abandoned_commands(folder: Path) -> list[Path]:
 def kill_strays(deadline_file: Path) -> None:
     remove_note(deadline_file)
     with suppress(OSError):  # someone else got there first
-        _kill_marked(mark_of(deadline_file).encode())
+        kill_marked(mark_of(deadline_file).encode())
     remove_note(marker_of(deadline_file))
-
-
-def _kill_marked(mark: bytes) -> None:
-    """All are stopped first, so that none forks or leaves its parent while we look."""
-    found: dict[int, Process] = {}
-    while has_proc():
-        count = len(found)
-        for process in sorted(filter(None, (read_process(int(pid)) for pid in os.listdir("/proc") if pid.isdigit()))):
-            is_new = process.pid not in found and process.pid != os.getpid()
-            if is_new and (process.parent in found or _has_mark(process.pid, mark)) and process.send(signal.SIGSTOP):
-                found[process.pid] = process
-        if len(found) == count:
-            break
-    for process in sorted(found.values(), reverse=True):
-        process.send(signal.SIGKILL)
-
-
-def _has_mark(pid: int, mark: bytes) -> bool:
-    prefix = f"{MARKS_VARIABLE}=".encode()
-    variables = read_about(pid, "environ").split(b"\0")
-    return any(mark in variable.removeprefix(prefix).split() for variable in variables if variable.startswith(prefix))

@@ -16,7 +16,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _PS = ["/bin/ps", "-A", "-ww", *(f"-o{column}=" for column in ("pid", "ppid", "pgid", "state", "lstart", "args"))]
 _PS_TIMEOUT_S = 2.0
 _STALE_S = 60.0  # how long a listing may stand in when `ps` fails; later its ids might be others'
-_WATCHDOG_WORDS = b"from watchdog.keeper import serve"
+_WATCHDOG_WORDS = b"from watchdog.server import serve"
 FREEZE_SIGNAL = signal.SIGURG  # asks a nested keeper to freeze its command; anything else ignores it
 
 _STOPPED = b"T", b"t"
@@ -47,11 +47,16 @@ class Process(NamedTuple):
         return True
 
 
-def has_proc() -> bool:
-    """Whether /proc lists children, and by our ids: another namespace's would name the wrong processes."""
+def has_proc(file: str = "children") -> bool:
+    """Whether /proc has that file, and uses our ids: another namespace's would name the wrong processes."""
     with suppress(OSError):
-        return os.readlink("/proc/self") == str(os.getpid()) and os.path.exists("/proc/thread-self/children")
+        return os.readlink("/proc/self") == str(os.getpid()) and os.path.exists(f"/proc/thread-self/{file}")
     return False
+
+
+def all_processes() -> list[Process]:
+    pids = os.listdir("/proc") if has_proc("stat") else []
+    return [process for pid in pids if pid.isdigit() and (process := read_process(int(pid)))]
 
 
 def _children_of(pid: int) -> list[Process]:
@@ -207,6 +212,10 @@ class Family:
                 self._tripwires[group] = Tripwire(group)
         for group in self._tripwires.keys() - groups - {self._group}:
             self._tripwires.pop(group).remove()
+
+    def remove_tripwires(self) -> None:
+        for tripwire in self._tripwires.values():
+            tripwire.remove()
 
     def send(self, number: int) -> None:
         """Once to each. A nested holder gets it too, and decides for its own commands."""

@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from .messages import Launch, Report, encode, read_message
+from .sentinel import wear
 
 _FIRST_LINE_BYTES = 256
 
@@ -34,6 +35,8 @@ class Gate:
     def failure(self) -> tuple[int, bytes] | None:
         """Once the process has exited: the errno and file that kept the command from starting, if any did."""
         message = read_message(self._failure)
+        os.close(self._failure)
+        os.close(self._opening)
         return (message[1], message[2]) if message else None
 
 
@@ -44,6 +47,7 @@ def _wait_and_become(launch: Launch, descriptors: list[int], waiting: int, faili
             signal.signal(number, signal.SIG_DFL)
     for number in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores these
         signal.signal(number, signal.SIG_DFL)
+    wear(launch.mark)
     if not os.read(waiting, 1):
         return
     try:

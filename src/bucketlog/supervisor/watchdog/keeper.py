@@ -1,4 +1,4 @@
-"""The watchdog, and the keeper that it forks for each command."""
+"""The parent of a command. It outlasts all of the command's processes, and keeps the times that it was last given."""
 
 import os
 import select
@@ -9,11 +9,11 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-from .family import FREEZE_SIGNAL, Family, adopt_orphans, take_watchdog_name
+from .family import FREEZE_SIGNAL, Family, adopt_orphans, has_proc
 from .gate import Gate
 from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
+from .sentinel import Sentinel
 
-_MOST_DESCRIPTORS = 253
 GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
 
 _NEVER = float("inf")
@@ -25,62 +25,56 @@ _LONGEST_LOOK_S = 1.0
 _LONGEST_DYING_S = 5.0  # a process with SIGKILL pending runs no more code, but a dead disk can keep it for ever
 
 
-def serve(clock: int) -> None:
-    """Fork a keeper for each set of descriptors that arrives on standard input: far cheaper than a new Python."""
-    # A service manager signals every process at once, and the holder may want to drain.
-    for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
-        if signal.getsignal(number) is not signal.SIG_IGN:
-            signal.signal(number, lambda *_: None)
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # keepers leave no zombies
-    take_watchdog_name()
-    requests = socket.socket(fileno=0)
-    while descriptors := socket.recv_fds(requests, 1, _MOST_DESCRIPTORS)[1]:
-        with suppress(OSError):  # the holder then sees its socket close
-            requests.send(b"\n")
-            if os.fork() == 0:
-                try:
-                    os.dup2(1, 0)
-                    for descriptor in descriptors:
-                        os.set_inheritable(descriptor, False)
-                    holder, _marker, *streams = descriptors  # the marker stays locked for as long as it is open here
-                    _keep(socket.socket(fileno=holder), streams, clock)
-                finally:
-                    os._exit(0)
-        for descriptor in descriptors:
-            os.close(descriptor)
-
-
-class KeeperState(Enum):
+class _CommandState(Enum):
     GATED = auto()
     RUNNING = auto()
     FROZEN = auto()
 
 
-def _keep(holder: socket.socket, descriptors: list[int], clock: int) -> None:
-    if not (message := read_message(holder.fileno())):
-        return
-    launch = Launch(*message[1:])
-    try:
+class Keeper:
+    """Turns this process into a keeper of one command at a time."""
+
+    def __init__(self, sentinel: Sentinel, is_foreground: bool, clock: int) -> None:
         # What stops or kills the holder's process group must spare us. Only its own session can use its terminal.
-        os.setpgid(0, 0) if launch.is_foreground else os.setsid()
+        os.setpgid(0, 0) if is_foreground else os.setsid()
         adopt_orphans()
-        report = _Keeper(holder, launch, descriptors, clock).run()
-    finally:
-        for note in launch.notes:
-            with suppress(OSError):
-                os.unlink(note)
-    holder.sendall(report)
-    holder.close()  # the holder need not wait while our memory is freed
+        self._sentinel = sentinel
+        self._clock = clock
+        self._is_reusable = not is_foreground and has_proc()  # only then can it be sure that a command left nothing
+        self._wakeups, waking = os.pipe()
+        os.set_blocking(waking, False)
+        signal.set_wakeup_fd(waking, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+
+    def keep(self, descriptors: list[int], when_idle: socket.socket) -> bool:
+        """Run a command to its end. True if it may be given another, which it has then said on that socket."""
+        with socket.socket(fileno=descriptors[0]) as holder:
+            if not (message := read_message(holder.fileno())):
+                return False
+            launch = Launch(*message[1:])
+            self._sentinel.guard(launch.mark)
+            try:
+                command = _Command(holder, launch, descriptors[2:], self._clock, self._wakeups)
+                report = command.run()
+                self._sentinel.guard(b"")
+            finally:
+                for note in launch.notes:
+                    with suppress(OSError):
+                        os.unlink(note)
+            os.close(descriptors[1])  # the marker, which stays locked for as long as it is open here
+            if is_idle := self._is_reusable and not command.has_survivors():
+                with suppress(OSError):  # before the report, on which the holder may ask for its next command
+                    when_idle.send(b"\n")
+            holder.sendall(report)
+        return is_idle
 
 
-class _Keeper:
-    """The parent of one command. It outlasts all of its processes, and keeps the times that it was last given."""
-
-    def __init__(self, holder: socket.socket, launch: Launch, descriptors: list[int], clock: int) -> None:
+class _Command:
+    def __init__(self, holder: socket.socket, launch: Launch, descriptors: list[int], clock: int, wakeups: int) -> None:
         self._holder: socket.socket | None = holder
         self._received = bytearray()
         self._clock = clock
-        self._state = KeeperState.GATED
+        self._state = _CommandState.GATED
         self._times = Times(-_NEVER, _NEVER, _NEVER, _NEVER)
         self._has_expired = False
         self._was_signalled = False
@@ -88,10 +82,7 @@ class _Keeper:
         self._end_at = _NEVER
         self._status: int | None = None
         self._has_children = True
-        self._wakeups, waking = os.pipe()
-        os.set_blocking(waking, False)
-        signal.set_wakeup_fd(waking, warn_on_full_buffer=False)
-        signal.signal(signal.SIGCHLD, lambda *_: None)
+        self._wakeups = wakeups
         signal.signal(FREEZE_SIGNAL, self._freeze_until_told)
         self._gate = Gate(launch, descriptors)
         self._family = Family(self._gate.pid)
@@ -106,8 +97,13 @@ class _Keeper:
                 pass
         finally:
             self._kill()
+        if not self.has_survivors():
+            self._family.remove_tripwires()
         failure = self._gate.failure()
         return encode(Report.NOT_STARTED, *failure) if failure else encode(Report.EXITED, self._status)
+
+    def has_survivors(self) -> bool:
+        return self._has_children or self._family.has_others()
 
     def _step(self) -> bool:
         """False when it is time to kill whatever is left."""
@@ -117,8 +113,8 @@ class _Keeper:
             self._read(self._holder)
         times = self._times
         now = max(uptime, wall - times.booted_at)
-        if now >= times.freeze_at and self._state is not KeeperState.GATED:
-            self._state = KeeperState.FROZEN
+        if now >= times.freeze_at and self._state is not _CommandState.GATED:
+            self._state = _CommandState.FROZEN
             self._family.freeze()
         if now >= times.warn_at and not self._has_expired:
             self._has_expired = True
@@ -127,13 +123,13 @@ class _Keeper:
         self._reap()
         if now >= times.kill_at or uptime >= self._end_at or (self._status is not None and not self._is_lingering()):
             return False
-        if now < times.freeze_at and self._state is not KeeperState.RUNNING:
-            self._gate.open() if self._state is KeeperState.GATED else self._family.thaw()
-            self._state = KeeperState.RUNNING
-        if uptime >= self._look_at and self._state is not KeeperState.GATED:
+        if now < times.freeze_at and self._state is not _CommandState.RUNNING:
+            self._gate.open() if self._state is _CommandState.GATED else self._family.thaw()
+            self._state = _CommandState.RUNNING
+        if uptime >= self._look_at and self._state is not _CommandState.GATED:
             self._family.lay_tripwires()
             self._look_at = uptime + min(_LONGEST_LOOK_S, _FIRST_LOOK_S + (uptime - self._started_at) / 4)
-        is_watchful = self._state is KeeperState.FROZEN or self._status is not None
+        is_watchful = self._state is _CommandState.FROZEN or self._status is not None
         waits = [at - now for at in (times.freeze_at, times.warn_at, times.kill_at)]
         waits += [self._end_at - uptime, self._look_at - uptime, _WATCHFUL_SLEEP_S if is_watchful else _LONGEST_SLEEP_S]
         self._sleep(min(wait for wait in waits if wait > 0) - (self._now() - uptime), self._holder)
@@ -144,10 +140,10 @@ class _Keeper:
 
     def _is_lingering(self) -> bool:
         """A shell dies of a signal at once, but what it started has a grace to clean up."""
-        if not self._was_signalled or self._state is not KeeperState.RUNNING:
+        if not self._was_signalled or self._state is not _CommandState.RUNNING:
             return False
         self._end_at = min(self._end_at, self._now() + GRACE_S)
-        return self._has_children or self._family.has_others()
+        return self.has_survivors()
 
     def _read(self, holder: socket.socket) -> None:
         data = b""
@@ -167,7 +163,7 @@ class _Keeper:
 
     def _end(self, grace_s: float) -> None:
         """Only a running command has a grace: a frozen one is never woken to be told."""
-        grace_s = grace_s if self._state is KeeperState.RUNNING else 0
+        grace_s = grace_s if self._state is _CommandState.RUNNING else 0
         if grace_s and not self._is_ending:
             self._pass_on(signal.SIGTERM)
         self._is_ending = True
@@ -176,7 +172,7 @@ class _Keeper:
     def _pass_on(self, number: int) -> None:
         self._was_signalled = True
         self._family.send(number)
-        if self._state is KeeperState.RUNNING:
+        if self._state is _CommandState.RUNNING:
             self._family.send(signal.SIGCONT)
 
     def _reap(self) -> None:
@@ -184,10 +180,10 @@ class _Keeper:
             while (event := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
                 pid, status = event
                 if os.WIFCONTINUED(status):
-                    if self._state is KeeperState.FROZEN:
+                    if self._state is _CommandState.FROZEN:
                         self._family.freeze()
                 elif os.WIFSTOPPED(status):
-                    if pid == self._gate.pid and self._state is KeeperState.RUNNING:
+                    if pid == self._gate.pid and self._state is _CommandState.RUNNING:
                         self._report(Report.PAUSED, os.WSTOPSIG(status))
                 else:
                     self._family.note_reaped()
@@ -199,7 +195,7 @@ class _Keeper:
 
     def _kill(self) -> None:
         give_up_at, idle_rounds = self._now() + _LONGEST_DYING_S, 0
-        while self._has_children or self._family.has_others():
+        while self.has_survivors():
             # One look can miss a process whose parent died during it. What several cannot kill is another user's.
             idle_rounds = 0 if self._family.kill() else idle_rounds + 1
             if self._status is not None and (idle_rounds > 2 or self._now() >= give_up_at):

@@ -5,6 +5,8 @@ import os
 from enum import IntEnum
 from typing import Any, NamedTuple
 
+FOREGROUND, BACKGROUND = b"f", b"b"  # what a holder sends the watchdog, with a command's descriptors
+
 _LENGTH_BYTES = 4
 
 
@@ -28,7 +30,7 @@ class Launch(NamedTuple):
     environ: dict[bytes, bytes]
     cwd: bytes | None
     descriptors: list[int]  # the command's numbers for those that were sent, after the socket and the marker
-    is_foreground: bool
+    mark: bytes
     notes: list[bytes]  # files to remove at the end
 
 
