@@ -34,20 +34,29 @@ Only the last two were built. The others were judged from their documentation.
 | A process group (0.1.0) | What stays in it | See above. |
 | A subreaper for each command (chosen) | Every descendant | It costs a process, and reads of `/proc`. |
 
-The watchdog now forks a *keeper* for each command, which is far cheaper than starting Python. Whatever the command
-starts stays among the keeper's descendants, and the keeper reports the exit status only when none is left.
+The watchdog now gives each command to a *keeper*, which it forks, since that is far cheaper than starting Python.
+Whatever the command starts stays among the keeper's descendants, and the keeper reports the exit status only when none
+is left.
 
-| | About 500 processes on the machine | About 2,450 |
-|---|---|---|
-| Running `/bin/true`, median of 300: bare | 1.5 ms | 1.7 ms |
-| Under 0.1.0 | 4.1 ms | 4.0 ms |
-| Under a keeper | 12.3 ms | 20.5 ms |
-| An idle keeper's share of a core, over 20 s | 0.3% | 1.1% |
-| Its memory, proportional | 4.0 MB | 5.2 MB |
+## What a keeper costs
 
-The cost grows with the machine's processes, since the keeper lists `/proc`. It remembers which are strangers and never
-reads those again. Against a median job of three minutes, that was not worth a second method such as
-`/proc/PID/task/TID/children`, which not every kernel has and which can skip a child while another exits.
+The first keeper listed all of `/proc` at its start and once a second, and served one command. *Wrong guess:* that this
+did not matter against a job of three minutes. It does for a backlog of trivial commands, and it grew with the machine.
+
+| Running `/bin/true`, median of 300 | About 470 processes on the machine | About 2,400 | An idle keeper's share of a core |
+|---|---|---|---|
+| Bare | 0.9 ms | 1.0 ms | |
+| Under 0.1.0 | 2.3 to 2.7 ms | 4.1 ms | |
+| Listing `/proc` | 8.2 to 10.2 ms | 14.1 ms | 0.3%, and 0.8% among 2,400 |
+| Reading `/proc/PID/task/TID/children` | not run | 8.2 ms | 0.08% |
+| Also reusing keepers (chosen) | 4.3 to 8.0 ms, in four runs; their median was 5.0 | not run | 0.08% |
+
+A list of children can skip one while another is reaped. That is harmless, since freezing looks until nothing changes,
+and killing until `waitpid` finds no child. A kernel that has no such lists gets the `ps` of macOS.
+
+Each fork of Python costs 1.5 to 2.5 ms, so a keeper that is sure that its command left nothing now waits for another.
+One fork remains, for the process that waits before it becomes the command. `posix_spawn` would save 1.4 ms, but `lock`
+must hand over the terminal before the command starts, so there would be two ways to start one.
 
 ## Starting
 
@@ -91,10 +100,16 @@ Holder, watchdog and keeper were killed together at set times after a new `timeo
 | 0.5 s | 2 of 4 |
 | 1.2 s | 0 of 4 |
 
-Looking more often would shrink that window in proportion to its cost, and never close it. Instead each command's
-processes inherit a mark in their environment, and its keeper holds a lock on a file of that name. The checkout's next
-command finds the file unlocked and kills what bears the mark, which removed all six survivors. Until then a survivor's
-writes are refused, but its other effects are not. Under systemd the unit's cgroup ends it at once.
+Looking more often would shrink that window in proportion to its cost, and never close it. The kernel can close it only
+with a namespace, with `ptrace`, or with a seccomp filter on `setpgid` and `setsid`, which would stop `sudo` from working.
+
+So something must outlive the keeper. Beside each one sleeps a shell, the *sentinel*, which reads a pipe from it. It is
+no Python, no ancestor of the command and in a session of its own, so whatever kills by name, by parent or by group
+spares it. If the pipe closes during a command, it becomes a Python that kills whatever bears the command's mark. The
+mark is in the environment, and also in `RLIMIT_LOCKS`, which is inherited, does nothing, and outlasts `env -i`.
+
+The keeper also holds a lock on a file that is named after the mark. If even the sentinel was killed, the checkout's next
+command finds that file unlocked and does the same. Under systemd the unit's cgroup ends everything at once.
 
 ## Without /proc
 
