@@ -28,6 +28,7 @@ ON_REQUEST = Tuning(
     kept_rounds=4,
     max_ttl_s=6,
     merge_least_bytes=4000,
+    outlined_bytes=1500,
     upkeep_check_s=1e6,
 )
 UNASKED = replace(

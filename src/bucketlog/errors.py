@@ -23,9 +23,10 @@ class Conflict(Error):
 
     exit_code = 4
 
-    def __init__(self, message: str, key: str | None = None) -> None:
+    def __init__(self, message: str, key: str | None = None, keys: list[str] | None = None) -> None:
         super().__init__(message)
         self.key = key
+        self.keys = keys or ([] if key is None else [key])  # a revert names every one that stopped it
 
 
 class LeaseHeld(Error):

@@ -55,6 +55,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     merge_segments: int = 3  # a merge is due when it would leave this many fewer
     merge_least_bytes: int = 512 << 10  # the newest segments merge up to this size, and older ones into larger,
     merge_most_bytes: int = 8 << 20  # up to this size while the log is under 128 times it
+    outlined_bytes: int = 256 << 10  # a merged segment of this size gets an outline of its keys
     snapshot_share: float = 0.01  # a snapshot is due when the log after the last is this share of its size,
     snapshot_least_bytes: int = 2 << 20  # and at least this long
     snapshot_every_s: float = 600.0  # but seldom sooner than this, which is also how long a replaced one stays

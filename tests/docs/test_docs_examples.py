@@ -82,4 +82,5 @@ def test_the_commands_for_operators(url):
         with bucketlog.open(follow=False) as db:
             latest = db.commit(add={"n": 1}).commit
         # An earlier example drops the history.
-        run_shell(re.sub(r"--to \d+", f"--to {latest - 1}", script).replace(REAL_URL, url))
+        numbered = re.sub(r"(--to|show|revert) \d+", rf"\1 {latest - 1}", script)
+        run_shell(numbered.replace(REAL_URL, url))

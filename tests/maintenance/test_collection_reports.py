@@ -121,5 +121,5 @@ async def test_the_log_begins_after_an_import_that_was_dropped():
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
         await a.db.put("after", 1)
-        assert [entry.commit for entry in await a.db.log(oldest_first=True)] == [4]
-        assert [entry.commit for entry in await a.db.log()] == [4]
+        assert [entry.commit for entry in await a.db.log(oldest_first=True)] == [4, 5]  # the first is gc's
+        assert [entry.commit for entry in await a.db.log()] == [5, 4]

@@ -100,7 +100,7 @@ def test_short_lived_processes_erase_it_from_their_files_and_the_machines_cache(
         db.snapshot()
         db.gc(keep_history=0)
     with bucketlog.open(tmp_path / "b", follow=False) as db:
-        assert db.sync().commit == 2 and db.get("other").value == 1
+        assert db.sync().commit == 3 and db.get("other").value == 1
     assert files_with_secret(tmp_path) == files_with_secret(cache) == []
 
 
@@ -121,3 +121,23 @@ def test_what_a_short_command_leaves_of_a_large_copy_is_erased_by_a_later_sync(u
     assert files_with_secret(tmp_path / "b")
     subprocess.run([sys.executable, "-m", "bucketlog", "sync"], cwd=tmp_path / "b", check=True)  # it gets only a 304
     assert files_with_secret(tmp_path) == []
+
+
+@virtual
+async def test_reading_the_past_and_outlining_it_leave_no_copy():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        mistake = await bulk_import(a.db, {SECRET: SECRET, **{f"i/{n}": n for n in range(50)}})
+        await a.db.put(SECRET, SECRET + " " * 5000)
+        await fill(a.db, 60)
+        await a.db.delete(SECRET)
+        await a.db.keep_up()
+        await a.db.snapshot()
+        for node in a, b:
+            assert (await node.db.get_at(SECRET, mistake)).value == SECRET
+        assert any(key.endswith(".outline") for key in objects_with_secret(world))
+
+        await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == files_with_secret(a.machine.path) == []
+        await asyncio.sleep(60)
+        assert files_with_secret(world.folder) == []

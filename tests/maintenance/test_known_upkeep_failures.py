@@ -90,7 +90,7 @@ async def test_litefs_a_lineage_that_changes_during_a_replay():
         await a.db.gc(keep_history=0)
         world.bucket.heal()
         hold.release()
-        assert (await syncing).commit in (80, saved.commit)
+        assert (await syncing).commit in (80, saved.commit + 1)  # the collection made a commit too
         assert await records(b.db) == expected and b.db.position.lineage == saved.lineage
 
 

@@ -86,8 +86,9 @@ async def test_a_snapshot_bridges_collected_history():
         await fill(a.db, 40)
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
+        await a.db.snapshot()  # which holds the collection's own commit
         world.bucket.delete("head")
-        assert (await recover(old)).from_commit == 40
+        assert (await recover(old)).from_commit == 41
         assert await records(a.db) == await joined_records(world) != {}
 
 

@@ -19,7 +19,7 @@ from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncStream, AsyncWatch
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
-from bucketlog.api.views import PendingRead, read_record
+from bucketlog.api.views import PendingRead, Scan, View, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView
 from bucketlog.history.events import Event
@@ -28,6 +28,7 @@ from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.protocol.documents import encode_key
 
 if TYPE_CHECKING:
+    from bucketlog.history.past import Past
     from bucketlog.leases import holder
 
 T = TypeVar("T")
@@ -50,7 +51,8 @@ def _blocking(method: Callable[..., Any]) -> Callable[..., Any]:
         work = getattr(self._inner, method.__name__)(*args, **kwargs)
         if isinstance(work, AsyncStream):
             return Stream(work, self._thread)
-        return self._read(work._read) if isinstance(work, PendingRead) else self._thread.run(work)
+        is_local = isinstance(work, PendingRead) and work._at is None
+        return self._read(work._read) if is_local else self._thread.run(work)
 
     return call
 
@@ -146,11 +148,12 @@ class Database(Writes):
         _opened_by[self] = os.getpid()
 
     scan = _blocking(AsyncDatabase.scan)
-    view = _blocking(AsyncDatabase.view)
     follow = _blocking(AsyncDatabase.follow)
     log = _blocking(AsyncDatabase.log)
     sync = _blocking(AsyncDatabase.sync)
     status = _blocking(AsyncDatabase.status)
+    show = _blocking(AsyncDatabase.show)
+    revert = _blocking(AsyncDatabase.revert)
     get_at = _blocking(AsyncDatabase.get_at)
     leases = _blocking(AsyncDatabase.leases)
     work = _blocking(AsyncDatabase.work)
@@ -177,6 +180,12 @@ class Database(Writes):
     def get(self, key: str) -> Record:
         encoded_key = encode_key(key)
         return self._read(lambda view: read_record(view, key, encoded_key))
+
+    @_documented_as(AsyncDatabase.view)
+    def view(self, at: int | None = None) -> View:
+        if at is None:
+            return self._read(self._inner.view()._read)
+        return _PastView(self, self._thread.run(self._inner._past(at)))
 
     @_documented_as(AsyncDatabase.watch)
     def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> Watch:
@@ -237,6 +246,20 @@ class Database(Writes):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+class _PastView(View):
+    """Each read fetches what it needs."""
+
+    def __init__(self, database: Database, past: Past) -> None:
+        self.commit, self.lineage = past.commit, past.lineage.hex()
+        self._database = database
+
+    def get(self, key: str) -> Record:
+        return self._database.get_at(key, self.commit)
+
+    def scan(self, prefix: str = "", **options: Any) -> Scan:
+        return self._database.scan(prefix, at=self.commit, **options)
 
 
 async def _close_and_stop(database: AsyncDatabase) -> None:

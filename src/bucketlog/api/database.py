@@ -9,6 +9,7 @@ import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, asynccontextmanager, suppress
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self
@@ -27,27 +28,29 @@ from bucketlog.api.results import (
     SyncState,
 )
 from bucketlog.api.schedules import AsyncScheduleBook
-from bucketlog.api.streams import AsyncLog, AsyncPositions, AsyncStream, AsyncWatch
-from bucketlog.api.views import PendingRead, PendingScan, View, read_record
+from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
+from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
+from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
 from bucketlog.protocol.documents import (
-    decode_value,
     encode_key,
+    encode_text,
     is_number,
     key_range,
     require_commit_number,
     require_limit,
     require_message,
 )
-from bucketlog.protocol.head import Head
 from bucketlog.snapshots.reports import Collection, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
 
 if TYPE_CHECKING:
+    from bucketlog.history.archive import Archive
+    from bucketlog.history.past import Past
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
     from bucketlog.jobs.model import WorkControl, WorkEvent, WorkReport
     from bucketlog.leases import holder
@@ -64,6 +67,7 @@ class AsyncDatabase(AsyncWrites):
     def __init__(self, checkout: Checkout, max_staleness: float | None, follow: bool) -> None:
         super().__init__(checkout, max_staleness)
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
+        self._archive: Archive | None = None
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
         if follow:
             checkout.follow()
@@ -74,6 +78,7 @@ class AsyncDatabase(AsyncWrites):
         if checkout := self._open_checkout:
             self._open_checkout = None
             self._stop_watching()
+            self._forget_past()
             try:
                 if self._unasked_upkeep:  # a store may be used only by scripts too short for the background to help
                     await stop(self._unasked_upkeep)
@@ -108,13 +113,23 @@ class AsyncDatabase(AsyncWrites):
         end: str | None = None,
         reverse: bool = False,
         limit: int | None = None,
+        at: int | None = None,
     ) -> PendingScan:
-        """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit."""
-        return PendingScan(self, lambda view: view.scan(prefix, start=start, end=end, reverse=reverse, limit=limit))
+        """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit.
 
-    def view(self) -> PendingRead[View]:
-        """One commit, however long you read."""
-        return PendingRead(self, lambda view: view)
+        `at` names an earlier commit, for which it fetches only what the scan needs.
+        """
+        require_limit(limit)
+        scan = partial(View.scan, prefix=prefix, start=start, end=end, reverse=reverse, limit=limit)
+        return PendingScan(self, scan, at, (*key_range(prefix, start, end), reverse, limit))
+
+    def view(self, at: int | None = None) -> PendingRead[View]:
+        """One commit, however long you read: the current one, or the earlier one that `at` names.
+
+        A blocking view of the past fetches what each read needs. An async one fetches all at once, so that its reads
+        never wait: for a few records, `get_at` and `scan` cost less.
+        """
+        return PendingRead(self, lambda view: view, at, (*key_range(), False, None))
 
     async def sync(self, to: int | None = None) -> Position:
         """The position, confirmed now. With `to`, it waits up to the timeout for that commit."""
@@ -195,42 +210,78 @@ class AsyncDatabase(AsyncWrites):
         prefix: str | None = None,
         *,
         key: str | None = None,
+        author: str = "",
+        since: float | datetime | None = None,
+        until: float | datetime | None = None,
         limit: int | None = None,
         after: int | None = None,
         oldest_first: bool = False,
         system: bool = False,
-    ) -> AsyncLog:
+        brief: bool = False,
+    ) -> AsyncListing[Commit]:
         """The commits that the bucket keeps, newest first; with a prefix or key, those that changed it.
 
-        `after` gives every commit after that one, oldest first. `system` adds those that touch only leases and jobs.
+        `author` is any part of the author's name. `since` and `until` are Unix seconds or datetimes, and count as
+        inside. `after` gives the commits after that one, oldest first. `system` adds those that touch only leases and
+        jobs. `brief` lists only the first keys of large commits, and spares their download.
         """
-        from bucketlog.history.commits import CommitLog
+        from bucketlog.history.commits import CommitLog, Query
 
-        keys = key_range(prefix) if prefix else None
-        if key is not None:
-            if prefix:
-                raise InvalidInput("Give a key or a prefix, not both.")
-            keys = encode_key(key), encode_key(key) + b"\0"
+        if key is not None and prefix:
+            raise InvalidInput("Give a key or a prefix, not both.")
         require_limit(limit)
-        if after is not None:
-            require_commit_number(after, "commit")
-        is_forwards = after is not None or oldest_first
-        log = CommitLog(self._checkout, keys, system, after, is_forwards)
-        return AsyncLog(self, log.next_batch, limit)
+        query = Query(
+            keys=key_range(prefix) if prefix else None,
+            key=None if key is None else encode_key(key),
+            author=encode_text(author, "name").decode(),
+            since=_seconds(since, "since", -math.inf),
+            until=_seconds(until, "until", math.inf),
+            after=None if after is None else require_commit_number(after, "commit"),
+            is_forwards=after is not None or oldest_first,
+            system=system,
+            brief=brief,
+        )
+        return AsyncListing(self, CommitLog(self._checkout, query).next_batch, limit)
+
+    def show(self, commit: int, prefix: str = "", *, limit: int | None = None) -> AsyncListing[Difference]:
+        """Each key that a commit or an import wrote, in key order, with the old value beside the new."""
+        from bucketlog.history.archive import Archive
+        from bucketlog.history.differences import Shown
+
+        require_limit(limit)
+        shown = Shown(Archive(self._checkout), require_commit_number(commit, "commit"), key_range(prefix), limit)
+        return AsyncListing(self, shown.next_batch, limit)
 
     async def get_at(self, key: str, commit: int) -> Record:
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
-        from bucketlog.history.past import entry_at, lineage_at
-        from bucketlog.history.reading import replanning
+        return await read_past_record(await self._past(commit), key)
 
-        checkout, encoded_key = self._checkout, encode_key(key)
-        require_commit_number(commit, "commit")
+    async def revert(
+        self, commit: int, *, skip_changed: bool = False, dry_run: bool = False, message: str = ""
+    ) -> Reverted:
+        """Undo what one commit or import did to users' records, as a new commit.
 
-        async def read(head: Head) -> Record:
-            value, version = await entry_at(checkout, head, encoded_key, commit) or (b"null", 0)
-            return Record(key, decode_value(value), version, commit, lineage_at(head, commit).hex())
+        If any of its keys have been changed since, it raises a `Conflict` with those `keys`, unless `skip_changed`
+        leaves them as they are. What is too much for one commit takes several.
+        """
+        from bucketlog.history.revert import Revert
 
-        return await replanning(checkout, read)
+        require_commit_number(commit, "commit to revert")
+        require_message(message)
+        return await Revert(self._checkout, commit, skip_changed, message, self._fences()).run(dry_run)
+
+    async def _past(self, commit: int) -> Past:
+        from bucketlog.history.archive import Archive
+        from bucketlog.history.past import Past
+
+        checkout = self._checkout
+        archive = self._archive = self._archive or Archive(checkout)
+        await archive.refresh(require_commit_number(commit, "commit"), self._max_staleness or 0)
+        return Past(archive, commit)
+
+    def _forget_past(self) -> None:
+        if self._archive:
+            self._archive.forget()
 
     # Leases and jobs
 
@@ -351,17 +402,22 @@ class AsyncDatabase(AsyncWrites):
             reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
         return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
 
-    async def export(self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "") -> Exported:
-        """Write the records of one commit as JSON Lines, in key order. A path is replaced only once they all are."""
+    async def export(
+        self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "", *, at: int | None = None
+    ) -> Exported:
+        """Write the current records, or those `at` an earlier commit, as JSON Lines in key order.
+
+        A path is replaced only once they all are written.
+        """
         from bucketlog.snapshots.folding import in_thread
         from bucketlog.transfer.exporting import replacing, write_lines
         from bucketlog.transfer.source import require_binary
 
         checkout = self._checkout
         try:
-            scan = await self.scan(prefix)
+            scan = await self.scan(prefix, at=at)
         except Diverged:
-            if self._max_staleness is not None:
+            if self._max_staleness is not None or at is not None:
                 raise
             # The bucket has lost a write that this copy is waiting for. Export is the way out, so it does not wait.
             scan = View(checkout.view(), checkout.note_damage).scan(prefix)
@@ -387,8 +443,8 @@ class AsyncDatabase(AsyncWrites):
         """Delete what the log no longer needs.
 
         It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
-        call gave `remember=True`. History begins at a snapshot, so more may be kept. A change of the setting is
-        announced by a commit.
+        call gave `remember=True`. History begins at a snapshot, so more may be kept. A commit records who
+        dropped history or changed the setting.
         """
         from bucketlog.maintenance.collection import collect
 
@@ -397,11 +453,13 @@ class AsyncDatabase(AsyncWrites):
                 raise InvalidInput("`remember` needs a `keep_history` to remember.")
         elif not is_number(keep_history) or not 0 <= keep_history < math.inf:
             raise InvalidInput(f"`keep_history` must be a number of seconds, 0 or more, not {keep_history!r}.")
+        self._forget_past()
         return await collect(
             self._checkout,
             dry_run=dry_run,
             history_s=keep_history,
             remember=remember,
+            is_asked_for=True,
             fences=ambient_fences(self._checkout),
         )
 
@@ -442,6 +500,14 @@ class AsyncDatabase(AsyncWrites):
 def checkout_of(database: AsyncDatabase) -> Checkout:
     """For the command and the lab. It is no method, so that it stays out of the users' API."""
     return database._checkout
+
+
+def _seconds(moment: object, name: str, default: float) -> float:
+    if moment is None or isinstance(moment, datetime):
+        return moment.timestamp() if moment else default
+    if not is_number(moment) or moment != moment:
+        raise InvalidInput(f"`{name}` must be Unix seconds or a datetime, not {moment!r}.")
+    return moment
 
 
 async def _close(checkout: Checkout) -> None:

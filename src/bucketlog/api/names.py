@@ -32,7 +32,9 @@ from bucketlog.errors import Unavailable as Unavailable
 from bucketlog.errors import Unfinished as Unfinished
 from bucketlog.history.events import Change as Change
 from bucketlog.history.events import Commit as Commit
+from bucketlog.history.events import Difference as Difference
 from bucketlog.history.events import LineageChanged as LineageChanged
+from bucketlog.history.events import Reverted as Reverted
 from bucketlog.protocol.numbers import ExactFloat as ExactFloat
 from bucketlog.snapshots.reports import Collection as Collection
 from bucketlog.snapshots.reports import Recovery as Recovery

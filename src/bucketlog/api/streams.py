@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.results import Position
-from bucketlog.history.events import Commit, Event
+from bucketlog.history.events import Event
 from bucketlog.protocol.position import Position as LogPosition
 
 if TYPE_CHECKING:
@@ -103,36 +103,36 @@ class AsyncWatch(AsyncStream[Event]):
         return event
 
 
-class AsyncLog(AsyncStream[Commit]):
+class AsyncListing(AsyncStream[T]):
     """Read it with `async for`, or `await` it for a list."""
 
     def __init__(
-        self, database: "AsyncWrites", next_batch: Callable[[], Awaitable[list[Commit] | None]], limit: int | None
+        self, database: "AsyncWrites", next_batch: Callable[[], Awaitable[list[T] | None]], limit: int | None
     ) -> None:
         super().__init__(database)
         self._read = next_batch
         self._limit = limit
 
-    def __await__(self) -> Generator[Any, None, list[Commit]]:
-        async def listed() -> list[Commit]:
-            commits = list[Commit]()
+    def __await__(self) -> Generator[Any, None, list[T]]:
+        async def listed() -> list[T]:
+            items = list[T]()
             try:
-                async for commit in self:
-                    commits.append(commit)
+                async for item in self:
+                    items.append(item)
             except BaseException:
-                self._left += commits[::-1]
+                self._left += items[::-1]
                 raise
-            return commits
+            return items
 
         return listed().__await__()
 
-    async def _next_batch(self) -> list[Commit] | None:
-        if self._limit == 0 or (commits := await self._read()) is None:
+    async def _next_batch(self) -> list[T] | None:
+        if self._limit == 0 or (items := await self._read()) is None:
             return None
         if self._limit is not None:
-            commits = commits[: self._limit]
-            self._limit -= len(commits)
-        return commits
+            items = items[: self._limit]
+            self._limit -= len(items)
+        return items
 
 
 class AsyncPositions(AsyncStream[Position]):

@@ -13,7 +13,8 @@ from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
 
 if TYPE_CHECKING:
-    from bucketlog.api.writes import AsyncWrites
+    from bucketlog.api.database import AsyncDatabase
+    from bucketlog.history.past import Past
 
 T = TypeVar("T")
 
@@ -25,6 +26,11 @@ def read_record(view: LocalView, key: str, encoded_key: bytes) -> Record:
     if entry is None:
         return Record(key, None, 0, position.commit, position.lineage.hex())
     return Record(key, decode_value(entry[0]), entry[1], position.commit, position.lineage.hex())
+
+
+async def read_past_record(past: "Past", key: str) -> Record:
+    value, version = (await past.entries([encode_key(key)]))[0] or (b"null", 0)
+    return Record(key, decode_value(value), version, past.commit, past.lineage.hex())
 
 
 class Scan:
@@ -149,14 +155,33 @@ class View:
 class PendingRead(Generic[T]):
     """A read of one commit, to `await` or to enter with `async with`."""
 
-    def __init__(self, database: "AsyncWrites", reader: Callable[[View], T]) -> None:
+    def __init__(
+        self,
+        database: "AsyncDatabase",
+        reader: Callable[[View], T],
+        at: int | None,
+        reach: tuple[bytes, bytes, bool, int | None],
+    ) -> None:
+        """`reach` is the scan that covers what `reader` will read: its start, end, direction and limit."""
+        self._at = at
+        self._reach = reach
         self._database = database
         self._reader = reader
 
     def _read(self, view: LocalView) -> T:
         return self._reader(View(view, self._database._checkout.note_damage))
 
+    async def _read_past(self, commit: int) -> T:
+        past = await self._database._past(commit)
+
+        async def read() -> T:
+            return self._read(await past.view(*self._reach))
+
+        return await self._database._checkout.repairing(read)
+
     def __await__(self) -> Generator[Any, None, T]:
+        if self._at is not None:
+            return self._read_past(self._at).__await__()
         return self._database._checkout.read(self._read, self._database._max_staleness).__await__()
 
     async def __aenter__(self) -> T:

@@ -97,7 +97,7 @@ class Activity(logging.Handler):
         if newest <= self._commits_through:
             return
         fresh = []
-        async for commit in self._db.log(limit=_KEPT, system=True):
+        async for commit in self._db.log(limit=_KEPT, system=True, brief=True):
             if commit.commit <= self._commits_through:
                 break
             fresh.append(commit)

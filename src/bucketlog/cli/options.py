@@ -3,6 +3,7 @@
 import math
 from argparse import ArgumentTypeError
 from collections.abc import Awaitable, Callable
+from datetime import datetime, timedelta
 from typing import Any, NamedTuple
 
 from bucketlog.cli.session import Session
@@ -63,6 +64,20 @@ def span(text: str) -> float:
     return amount
 
 
+def moment(text: str) -> datetime | timedelta:
+    """A date, which is local unless it says otherwise, or how long ago."""
+    try:
+        return (
+            timedelta(seconds=span(text))
+            if text[-1:].lower() in _SECONDS
+            else datetime.fromisoformat(text).astimezone()
+        )
+    except (ArgumentTypeError, ValueError, OverflowError):
+        raise ArgumentTypeError(
+            f"expected a time ago such as 2h, or a date such as 2027-01-31T14:00, not {text!r}"
+        ) from None
+
+
 def byte_rate(text: str) -> float:
     if not (amount := _amount(text, _BYTES, "bytes a second, such as 500000, 800K or 20M")):
         raise ArgumentTypeError("expected more than 0 bytes a second")
@@ -101,6 +116,7 @@ PREFIX = Option("[PREFIX]", "only the keys that start with this", default="")
 CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
 MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
 OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
+AT = Option("--at COMMIT", "as of this earlier commit", type=whole_number, excludes="time")
 TTL = Option("--ttl SECONDS", "how long the lease outlives a holder that vanishes; 30", type=seconds, default=30.0)
 YES = Option("-y --yes", "do not ask first")
 DRY_RUN = Option("--dry-run", "say what would be done, and change nothing")

@@ -3,7 +3,7 @@
 import os
 import re
 from argparse import ArgumentParser, ArgumentTypeError, Namespace, RawDescriptionHelpFormatter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, NoReturn
 
@@ -68,6 +68,10 @@ def _misplaced(command: Command, extra: list[str]) -> InvalidInput:
 
 def _unmarked(word: str) -> str:
     return word.removeprefix(_LITERAL)
+
+
+def _operand(convert: Callable[[str], object], word: str) -> object:
+    return convert(_unmarked(word))
 
 
 def _find_command(words: list[str]) -> tuple[Command, list[str]]:
@@ -140,7 +144,13 @@ def _add(parser: Any, options: Iterable[Option]) -> None:
         add = partial(rivals.get(option.excludes, parser).add_argument, help=option.help, **option.settings)
         if not option.flags:
             name = option.placeholder.strip("[]")
-            add(name.lower(), metavar=name, type=_unmarked, nargs=None if name == option.placeholder else "?")
+            convert = option.settings.get("type", str)
+            add(
+                name.lower(),
+                metavar=name,
+                type=partial(_operand, convert),
+                nargs=None if name == option.placeholder else "?",
+            )
         elif option.placeholder:
             add(*option.flags, metavar=option.placeholder)
         else:

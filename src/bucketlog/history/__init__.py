@@ -1,1 +1,1 @@
-"""Reading the past: the log of commits, the change feed, and records as they were."""
+"""The past: the log of commits, the change feed, records as they were, and undoing a commit."""

@@ -1,112 +1,160 @@
 """The log as people read it: who made each commit, when, why, and what it changed."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
+from itertools import takewhile
 from typing import Literal
 
-from bucketlog.checkout import Checkout, list_rounds
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone
 from bucketlog.history import reading
+from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
+from bucketlog.history.past import snapshot_for
 from bucketlog.local.merge import cut
-from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.records import SYSTEM, show_key
+from bucketlog.protocol.outlines import FIRST_KEYS
+from bucketlog.protocol.records import SYSTEM, Changes, show_key
 
 _LISTED_IMPORTS = 10_000
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 
+class Query(Struct, kw_only=True):
+    """Rewinds and recoveries may have changed any key, so no choice of keys leaves them out."""
+
+    keys: tuple[bytes, bytes] | None = None
+    key: bytes | None = None
+    author: str = ""
+    since: float = -math.inf
+    until: float = math.inf
+    after: int | None = None
+    is_forwards: bool = False
+    system: bool = False
+    brief: bool = False
+
+
 class CommitLog(reading.Resumable[list[Commit]]):
-    """With `keys`, only the commits that changed that range; rewinds and recoveries may have changed any key."""
-
-    def __init__(
-        self, checkout: Checkout, keys: tuple[bytes, bytes] | None, system: bool, after: int | None, is_forwards: bool
-    ) -> None:
+    def __init__(self, checkout: Checkout, query: Query) -> None:
         self._checkout = checkout
-        self._is_filtered = keys is not None
-        self._start, self._end = keys or (b"", SYSTEM)
-        self._system = system
-        self._after = after
-        self._through: int | None = None  # no later round is still to be read
-        super().__init__(self._oldest_first if is_forwards else self._newest_first)
+        self._archive = Archive(checkout, keeps=False)
+        self._query = query
+        self._wanted = Wanted.of([query.key], query.author) if query.key else Wanted(query.keys, query.author)
+        self._unread: tuple[int, int] | None = None  # the rounds after the first, through the second
+        super().__init__(self._read)
 
-    async def _newest_first(self) -> AsyncGenerator[list[Commit], None]:
-        head = await self._checkout.head()
-        through = head.position.round if self._through is None else self._through
-        frames = reading.rounds_backwards(self._checkout, head, head.index.history_round, through)
-        async with aclosing(frames):
-            async for frame in frames:
-                try:
-                    commits = await self._commits_in(head, frame)
-                except HistoryGone:
-                    return
-                self._through = frame.round - 1
-                yield commits[::-1]
+    async def _read(self) -> AsyncGenerator[list[Commit], None]:
+        """Up to the commit that is newest at first."""
+        head, is_forwards = await self._archive.refresh(), self._query.is_forwards
+        after, through = self._unread = self._unread or await self._rounds_to_read(head)
+        # Newest first, the log ends where the history does, even if that is collected under the reader.
+        with suppress(*[] if is_forwards else [HistoryGone]):
+            async with aclosing(
+                self._archive.rounds(after, through, self._wanted, backwards=not is_forwards)
+            ) as frames:
+                async for frame in frames:
+                    commits = await self._commits_in(frame)
+                    self._unread = (frame.round, through) if is_forwards else (after, frame.round - 1)
+                    if commits:
+                        yield commits if is_forwards else commits[::-1]
 
-    async def _oldest_first(self) -> AsyncGenerator[list[Commit], None]:
-        """Up to the commit that is newest at first. With no `after`, from the oldest that is kept."""
-        checkout, after = self._checkout, self._after
-        head = await checkout.head()
-        reading.require_made(head, after or 0)
-        through = self._through = head.position.round if self._through is None else self._through
-        round = head.index.history_round if after is None else reading.round_before(head, after + 1)
+    async def _rounds_to_read(self, head: Head) -> tuple[int, int]:
+        query, index, through = self._query, head.index, head.position.round
+        after = index.history_round
+        if query.after is not None:
+            reading.require_made(head, query.after)
+            oldest = index.snapshots[0]
+            started = reading.lineage_started_by(head, oldest.reset_commit)
+            if query.after < (started.fork if started and started.fork else oldest.position).commit:
+                raise reading.history_gone(head, query.after + 1)
+            after = max(after, reading.round_before(head, query.after + 1))
+        for segment in takewhile(lambda segment: segment.last_time < query.since, index.segments):
+            after = max(after, segment.last_round)
+        for segment in takewhile(lambda segment: segment.last_time > query.until, reversed(index.segments)):
+            through = segment.last_round
+        if key := query.key:  # its version is the last commit that wrote it
+            now, entry = await self._checkout.read(lambda view: (view.position, view.get(key)), None)
+            if entry and now.lineage == head.position.lineage:
+                through = min(through, reading.round_after(head, max(entry[1], index.lineages[-1].commit)))
+        return after, through
 
-        async def next_rounds(newest: Head) -> list[Frame]:
-            nonlocal head
-            head = newest
-            end = next((ref.last_round for ref in head.index.segments if ref.last_round > round), through)
-            return await list_rounds(checkout.client, head, round, min(end, through))
-
-        while round < through:
-            for frame in await reading.replanning(checkout, next_rounds, head):
-                round = frame.round
-                if after is not None and frame.commit <= after:
-                    continue
-                if after is not None and reading.commit_before(head, frame) > after:
-                    raise reading.history_gone(head, after + 1)
-                try:
-                    commits = await self._commits_in(head, frame)
-                except HistoryGone:
-                    if after is None:
-                        continue
-                    raise
-                commits = [commit for commit in commits if commit.commit > (after or 0)]
-                after = self._after = frame.commit
-                yield commits
-
-    async def _commits_in(self, head: Head, frame: Frame) -> list[Commit]:
-        if frame.is_reset:
-            return await self._reset(head, frame)
-        changes, lineage = await reading.changes_in(self._checkout, frame), frame.lineage.hex()
-        if self._is_filtered and not any(self._start <= key < self._end for key in changes.keys):
+    async def _commits_in(self, frame: Frame) -> list[Commit]:
+        query, wanted, lineage = self._query, self._wanted, frame.lineage.hex()
+        if not query.since <= frame.time <= query.until:
             return []
-        commits = []
-        for number, note in frame.commit_notes():
+        notes = {
+            at: note for at, note in frame.commit_notes() if at > (query.after or 0) and query.author in note.author
+        }
+        if not notes or frame.is_reset:
+            return [commit for number, note in notes.items() if (commit := await self._reset(frame, number, note))]
+
+        def is_read(number: int, note: Note) -> bool:
+            is_outlined = query.brief and note.outline and not wanted.is_narrow
+            return number in notes and not is_outlined and wanted.may_be_attached(note)
+
+        changes, commits = await reading.changes_in(self._checkout, frame, is_read), []
+        for number, note in notes.items():
             own = cut(changes, bisect_left(changes.versions, number), bisect_right(changes.versions, number))
-            users = decoded(own, self._start, self._end, lineage)
+            unlisted = 0
+            if (outline := note.outline) and not wanted.is_narrow and not is_read(number, note):
+                keys, values = outline.first.keys, outline.first.values
+                own = Changes(keys + own.keys, values + own.values, [number] * len(keys) + own.versions)
+                unlisted = outline.unlisted
+            else:
+                outline = None
+            users = decoded(own, wanted.start, wanted.end, lineage)
             system = [
                 Change(show_key(key), None, value is None, number, lineage)
                 for key, value in zip(own.keys, own.values, strict=True)
                 if key >= SYSTEM and not key.startswith(_JOB_QUEUE)
             ]
-            if users or (not self._is_filtered and (self._system or max(own.keys, default=b"") < SYSTEM)):
-                commits.append(Commit(number, lineage, frame.time, note.author, note.message, "commit", users, system))
+            count = len(users) + unlisted
+            if count or (not wanted.is_narrow and (query.system or max(own.keys, default=b"") < SYSTEM)):
+                about = number, lineage, frame.time, note.author, note.message
+                commits.append(Commit(*about, "commit", users, system, is_partial=outline is not None, count=count))
         return commits
 
-    async def _reset(self, head: Head, frame: Frame) -> list[Commit]:
-        [(number, note)], lineage = frame.commit_notes(), frame.lineage.hex()
+    async def _reset(self, frame: Frame, number: int, note: Note) -> Commit | None:
+        wanted, lineage = self._wanted, frame.lineage.hex()
         about = number, lineage, frame.time, note.author, note.message
-        if started := reading.lineage_started_by(head, number):
+        if started := reading.lineage_started_by(self._archive.head, number):
             kind: Literal["rewind", "recover"] = "rewind" if started.cause == "rewind" else "recover"
-            return [Commit(*about, kind, [], went_back_to=started.went_back_to)]
+            return Commit(*about, kind, [], went_back_to=started.went_back_to)
         listed: list[Change] = []
-        async with aclosing(reading.imported_by(self._checkout, number, self._start, self._end)) as imported:
+        most = FIRST_KEYS if self._query.brief else _LISTED_IMPORTS
+        async with aclosing(self._archive.imported_by(number, wanted.start, wanted.end)) as imported:
             async for changes in imported:
-                listed += decoded(changes, self._start, self._end, lineage)
-                if len(listed) > _LISTED_IMPORTS:
-                    break
-        commit = Commit(*about, "import", listed[:_LISTED_IMPORTS], is_partial=len(listed) > _LISTED_IMPORTS)
-        return [commit] if listed or not self._is_filtered else []
+                listed += decoded(changes, wanted.start, wanted.end, lineage)
+                if len(listed) > most:
+                    return Commit(*about, "import", listed[:most], is_partial=True)
+        return Commit(*about, "import", listed, count=len(listed)) if listed or not wanted.is_narrow else None
+
+
+class Undone(Struct):
+    """What a rewind would undo, leaving out leases and jobs."""
+
+    to: int
+    commits: int
+    authors: int
+    changes: int
+
+
+async def undone_by_rewind(checkout: Checkout, to: int) -> Undone:
+    archive, log = Archive(checkout, keeps=False), CommitLog(checkout, Query(after=to, is_forwards=True, brief=True))
+    snapshot_for(await archive.refresh(), to)
+    undone, authors = Undone(to, 0, 0, 0), set()
+    while commits := await log.next_batch():
+        for commit in commits:
+            authors.add(commit.author)
+            undone.commits, undone.authors = undone.commits + 1, len(authors)
+            undone.changes += commit.count or 0
+            if commit.count is None and commit.kind == "import":
+                await archive.refresh()
+                undone.changes += sum([len(it.keys) async for it in archive.imported_by(commit.commit, b"", SYSTEM)])
+    return undone

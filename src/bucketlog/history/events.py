@@ -1,4 +1,4 @@
-"""What the change feed and the log of commits yield."""
+"""What reading and undoing the past give."""
 
 from typing import Any, Literal
 
@@ -35,4 +35,28 @@ class Commit(Struct, frozen=True):
     changes: list[Change]
     system_changes: list[Change] = []  # to leases and jobs; their values are not shown
     went_back_to: int | None = None
-    is_partial: bool = False  # an import with more records than are listed
+    is_partial: bool = False  # only its first keys are listed, and unless it is an import, without values
+    count: int | None = None  # of the users' records that it changed; None for a reset that is not listed whole
+
+
+class Difference(Struct, frozen=True, gc=False):
+    """What a commit did to one key."""
+
+    key: str
+    value: Any  # None for a deletion
+    deleted: bool
+    old_value: Any
+    old_version: int  # 0 if the key was absent
+    commit: int
+
+
+class Reverted(Struct, frozen=True):
+    """What a revert did, or would do."""
+
+    commit: int | None  # the last that it made
+    lineage: str
+    restored: int  # records put back as they were
+    deleted: int  # records that the commit had added
+    skipped: list[str]  # keys that had been changed since
+    commits: int  # that it made
+    dry_run: bool

@@ -8,6 +8,7 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading
+from bucketlog.history.archive import Archive
 from bucketlog.history.events import Change, Event, LineageChanged
 from bucketlog.protocol import divergence
 from bucketlog.protocol.documents import decode_value
@@ -93,9 +94,9 @@ class Feed(reading.Resumable[Batch]):
 
     async def _events(self, frame: Frame) -> AsyncGenerator[Batch, None]:
         checkout, lineage = self._checkout, frame.lineage.hex()
-        started = None
+        started, archive = None, Archive(checkout, keeps=False)
         if frame.is_reset or reading.first_commit(frame) > self._commit + 1:
-            head = await checkout.head()
+            head = await archive.refresh()
             if reading.commit_before(head, frame) > self._commit:
                 raise reading.history_gone(head, self._commit + 1)
             started = reading.lineage_started_by(head, frame.commit)
@@ -103,7 +104,7 @@ class Feed(reading.Resumable[Batch]):
         if started:
             events.append(LineageChanged(frame.commit, lineage, started.cause, started.went_back_to))
         elif frame.is_reset:
-            async with aclosing(reading.imported_by(checkout, frame.commit, self._import_from, self._end)) as imported:
+            async with aclosing(archive.imported_by(frame.commit, self._import_from, self._end)) as imported:
                 async for changes in imported:
                     if changes.keys:
                         self._import_from = changes.keys[-1] + b"\0"

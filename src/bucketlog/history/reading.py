@@ -1,4 +1,4 @@
-"""Reads retained history while merging and collection move it about."""
+"""Finds commits in the log that one `head` lists, and reads what their rounds changed."""
 
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable
@@ -6,21 +6,19 @@ from functools import partial
 from typing import Generic, TypeVar
 
 from bucketlog.bucket.client import Missing, Retry
-from bucketlog.checkout import Checkout, list_rounds, read_attachments, read_manifest, read_part
+from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, InvalidInput
-from bucketlog.local.disk import disk_errors, require_room
-from bucketlog.local.merge import select
-from bucketlog.local.table import Table
-from bucketlog.protocol.frames import Frame, Verdict
+from bucketlog.protocol.encoding import compress, pack
+from bucketlog.protocol.frames import Frame, Note, Verdict, attachment_payload
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import Lineage, SnapshotRef
-from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes
+from bucketlog.protocol.index import Lineage
+from bucketlog.protocol.records import Changes, Writes
 
 T = TypeVar("T")
 
 _REPLANS = 8
 _ROUNDS_PER_TURN = 256
+_NO_WRITES = compress(pack(Writes()))
 
 
 class Resumable(Generic[T]):
@@ -98,74 +96,31 @@ def history_gone(head: Head, commit: int) -> HistoryGone:
     )
 
 
-async def rounds_backwards(checkout: Checkout, head: Head, after: int, through: int) -> AsyncGenerator[Frame, None]:
-    """The rounds in (after, through], newest first, as far back as the bucket keeps them."""
+async def changes_in(checkout: Checkout, frame: Frame, is_read: Callable[[int, Note], bool] | None = None) -> Changes:
+    """What the round's own commits wrote. A reset has none: it only carries changes from earlier rounds.
 
-    async def last_batch(newest: Head) -> list[Frame]:
-        nonlocal head
-        head = newest
-        starts = [segment.first_round for segment in head.index.segments] + [frame.round for frame in head.frames[:1]]
-        start = max((start for start in starts if start <= through), default=through + 1)
-        return await list_rounds(checkout.client, head, max(after, start - 1), through)
-
-    while through > after and (frames := await replanning(checkout, last_batch, head)):
-        for frame in reversed(frames):
-            yield frame
-        through = frames[0].round - 1
-
-
-async def changes_in(checkout: Checkout, frame: Frame) -> Changes:
-    """What the round's own commits wrote. A reset has none: it only carries changes from earlier rounds."""
+    `is_read` is given a commit's number and note, and may leave out its attachment.
+    """
     if frame.is_reset:
         return Changes()
     if frame.round % _ROUNDS_PER_TURN == 0:  # a long read of history must not hold up renewals
         await asyncio.sleep(0)
     if not frame.has_attachments:
         return frame.changes({})
+    payloads = dict.fromkeys(frame.attachment_keys(), _NO_WRITES)
+    keys = [
+        note.attachment for at, note in frame.commit_notes() if note.attachment and (not is_read or is_read(at, note))
+    ]
     held = None
     with checkout.noting_damage():
-        held = checkout.attachments([frame])
+        held = checkout.attachments([frame]) if keys else None
     try:
-        return frame.changes(held or await read_attachments(checkout.client, checkout.store_id, [frame]))
+        for key in keys:
+            decode = partial(attachment_payload, checkout.store_id)
+            payloads[key] = held[key] if held else await checkout.client.read(key, decode)
+        return frame.changes(payloads)
     except Missing:
         head = await checkout.head()
         if frame.round <= head.index.snapshots[0].position.round:
             raise history_gone(head, frame.commit) from None
         raise
-
-
-async def open_part(checkout: Checkout, ref: PartRef) -> Table:
-    """From the local copy if that has the same file, and otherwise from the bucket."""
-    with checkout.noting_damage():
-        for twin in checkout.view().tables.parts:
-            if twin.ref.checksum == ref.checksum:
-                table_set = checkout.scratch()
-                await checkout.env.offload(partial(table_set.take([twin])[0].check, thorough=True))
-                return Table(table_set, ref)
-    table_set, data = checkout.scratch(), await read_part(checkout.client, ref)
-    require_room(checkout.env, table_set.path, len(data))
-    with disk_errors(table_set.path):
-        await checkout.env.offload(partial(table_set.path_of(ref).write_bytes, data))
-    return Table(table_set, ref)
-
-
-async def imported_by(checkout: Checkout, commit: int, start: bytes, end: bytes) -> AsyncGenerator[Changes, None]:
-    """The records in [start, end) that a bulk import wrote, in key order. Only its snapshot holds them."""
-
-    def snapshot_in(head: Head) -> SnapshotRef:
-        for snapshot in head.index.snapshots:
-            if snapshot.reset_commit == commit:
-                return snapshot
-        raise history_gone(head, commit)
-
-    async def opened(ref: PartRef, head: Head) -> Table:
-        snapshot_in(head)
-        return await open_part(checkout, ref.at_version(commit))
-
-    head = await checkout.head()
-    manifest = await replanning(checkout, lambda head: read_manifest(checkout.client, snapshot_in(head)), head)
-    for ref in manifest.parts:
-        if ref.imported and not ref.version and ref.first < end and ref.last >= start:
-            for batch in (await replanning(checkout, partial(opened, ref), head)).stream(start, end):
-                yield select(batch, [version == commit for version in batch.versions])
-                await asyncio.sleep(0)

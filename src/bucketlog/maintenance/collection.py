@@ -16,8 +16,9 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, read_manifest
-from bucketlog.errors import Conflict, Corrupt, Error, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.history.reading import replanning, rounds_backwards
+from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.maintenance import census
 from bucketlog.maintenance.merging import upload_merged
@@ -41,15 +42,19 @@ async def collect(
     dry_run: bool = False,
     history_s: float | None = None,
     remember: bool = False,
+    is_asked_for: bool = False,
     fences: Sequence[Fence] = (),
 ) -> Collection:
-    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be."""
+    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be.
+
+    One that someone asked for leaves a commit in their name if it drops history.
+    """
     before = await checkout.head()
     collector = _Collector(checkout, before, history_s, remember, fences)
     if dry_run:
         return await collector.rehearse()
     try:
-        return await collector.run()
+        return await collector.run(is_asked_for)
     except Error as error:
         if not collector.done or isinstance(error, OutcomeUnknown):
             raise
@@ -80,7 +85,7 @@ class _Collector:
         head, garbage = await self._survey(self._as_planned)
         return self._report(head, garbage, 0, dry_run=True)
 
-    async def run(self) -> Collection:
+    async def run(self, is_asked_for: bool) -> Collection:
         checkout = self._checkout
         for fence in self._fences:
             fence.check()
@@ -88,7 +93,7 @@ class _Collector:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
         if self._drops_history:
             await _let_go(checkout, self._before, self._oldest.position.round)
-        await self._change_history()
+        await self._change_history(is_asked_for)
         if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
             head = await checkout.head()
@@ -102,12 +107,14 @@ class _Collector:
             await checkout.env.offload(checkout.purge)
         return self._report(head, garbage, heartbeats, dry_run=False)
 
-    async def _change_history(self) -> None:
-        if self._changes_setting:
-            span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
-            # An edit takes no commit, so it would not show in the log.
-            await self._commit(Request(message=f"gc: keep {span} of history from now on, in place of {old_span}"))
+    async def _change_history(self, is_asked_for: bool) -> None:
+        span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
+        news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
+        news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
+        if news:  # an edit takes no commit, so it would not show in the log
+            await self._commit(Request(message=f"gc: {', and '.join(news)}"))
             self.done.append("was announced in the log")
+        if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=self._history_s)))
             self.done.append(f"set the store to keep {span} of history")
         await self._commit(Request(edit=self._floor))
@@ -141,6 +148,8 @@ class _Collector:
         return head, garbage + await _leftovers(self._client, head)
 
     def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
+        began_at = self._before.position.round  # a rehearsal cannot foresee what its own rounds leave behind
+        garbage = [entry for entry in garbage if (names.round_of(entry.key) or 0) <= began_at]
         size, dropped = sum(entry.size for entry in garbage), len(self._floor.drop_snapshots)
         return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
 
@@ -149,6 +158,7 @@ async def _garbage_test(client: BucketClient, head: Head, history_s: float) -> C
     """Raises unless every manifest was read."""
     index = head.index
     needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
+    needed |= {names.outline_of(segment.key) for segment in index.segments}
 
     async def add_parts(snapshot: SnapshotRef) -> None:
         needed.update([part.key for part in (await read_manifest(client, snapshot)).parts])
@@ -194,8 +204,10 @@ async def _leftovers(client: BucketClient, head: Head) -> list[Listed]:
 async def _let_go(checkout: Checkout, head: Head, through: int) -> None:
     """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
     chains: list[bytes] = []
-    with suppress(Missing, Corrupt):  # dropping history is also how damage is got rid of
-        async with aclosing(rounds_backwards(checkout, head, 0, through)) as frames:
+    with suppress(Missing, Corrupt, HistoryGone):  # dropping history is also how damage is got rid of
+        async with aclosing(
+            Archive(checkout, head, keeps=False).rounds(0, through, Wanted(), backwards=True)
+        ) as frames:
             async for frame in frames:
                 chains[-1:] = frame.chain, frame.previous
     if chains:

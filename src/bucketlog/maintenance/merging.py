@@ -14,7 +14,7 @@ from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index, MergeSegments
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.segments import SegmentRef, encode_segment
+from bucketlog.protocol.segments import SegmentRef, encode_outline, encode_segment
 from bucketlog.tasks import in_lanes
 from bucketlog.tuning import Tuning
 
@@ -74,4 +74,7 @@ async def upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRef
 
     merged, data = await env.offload(encode)
     await checkout.client.create(key, data)
+    if merged.size >= env.tuning.outlined_bytes:
+        outline = await env.offload(lambda: encode_outline(merged, store_id, frames))
+        await checkout.client.create(names.outline_of(key), outline)
     return MergeSegments(merged)

@@ -33,6 +33,7 @@ class Kind(enum.IntEnum):
     HEARTBEAT = 7
     CENSUS = 8
     LOCAL_STATE = 9
+    OUTLINE = 10
 
 
 class Envelope(msgspec.Struct, frozen=True):

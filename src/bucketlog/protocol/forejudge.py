@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.protocol.frames import Draft, Verdict
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.judge import Judge, RecentRounds, derive
+from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
 from bucketlog.protocol.records import Entry, Row, State, Writes, content_hash, digest_bytes, record_hash
@@ -26,6 +27,7 @@ class Forejudgement:
     def __init__(self, request: Request, uploaded: Writes, state: State, get_many: GetMany, at: Position) -> None:
         self._state = state
         self._uploaded = dict(zip(uploaded.keys, uploaded.values, strict=True))
+        self._outline = AttachmentOutline.of(uploaded) if request.attachment else None
         self._expect = dict(request.expect)
         self._operands = [dict(each) for each in (request.adds, request.patches, request.at_least, request.at_most)]
         keys = sorted(set(self._uploaded).union(self._expect, *self._operands))
@@ -75,7 +77,7 @@ class Forejudgement:
             old, new = self._hashes([*uploaded, *rederived], self._state.get)
             moved = (self._sums[1] - new) * (2 * draft.commit + 1) - (self._sums[0] - old)
             draft.digest = digest_bytes(int.from_bytes(draft.digest) + moved)
-            draft.attached_changes = len(self._uploaded)
+            draft.attached_changes, draft.notes[0].outline = len(self._uploaded), self._outline
             kept = {key: value for key, value in self._derived.items() if key not in rederived}
             draft.changes.extend(list(kept), list(kept.values()), repeat(draft.commit, len(kept)))
         return draft, index

@@ -18,6 +18,7 @@ from xxhash import xxh32_digest
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import Kind, compress, expand, expanded_size, pack, unpack, unwrap, wrap
+from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM, Changes, Writes
 
@@ -51,6 +52,7 @@ class Note(Struct, array_like=True, gc=False, omit_defaults=True):
     message: str = ""
     attachment: str = ""  # the object that holds a large commit's writes
     key: bytes | None = None  # the key that caused a refusal
+    outline: AttachmentOutline | None = None  # release 0.1.0 leaves it out
 
 
 class Decision(Struct, frozen=True):
@@ -166,6 +168,9 @@ class Frame(Struct, frozen=True, gc=False):
         """Each commit's number and note."""
         notes = [note for note, verdict in zip(self.notes(), self.verdicts(), strict=True) if not verdict]
         return list(enumerate(notes, self.commit - len(notes) + 1))
+
+    def inline_keys(self) -> list[bytes]:
+        return self._body().changes.keys
 
     def attachment_keys(self) -> list[str]:
         if not self.has_attachments:

@@ -8,6 +8,7 @@ from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers, compare_numbers
+from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Entry, State, Writes, digest_bytes, prefix_end, record_hash
@@ -153,7 +154,9 @@ class Judge:
             derived = {key: None for key in doomed if key not in written} | derived
             keys += derived
             values += derived.values()
-        draft.decide(proposal.id, Verdict.COMMITTED, Note(proposal.author, request.message, request.attachment))
+        outline = AttachmentOutline.of(uploaded) if request.attachment else None
+        note = Note(proposal.author, request.message, request.attachment, outline=outline)
+        draft.decide(proposal.id, Verdict.COMMITTED, note)
         self._apply(uploaded.keys + keys, uploaded.values + values, draft.commit)
         draft.attached_changes += len(uploaded.keys)
         draft.changes.extend(keys, values, repeat(draft.commit, len(keys)))

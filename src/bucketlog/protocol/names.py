@@ -25,6 +25,10 @@ def new_object(folder: Folder | Literal["heads"], began: Position, random: Rando
     return f"{LINEAGES}{began.lineage.hex()}/{folder}/{began.round:015d}-{random.randbytes(8).hex()}"
 
 
+def outline_of(segment: str) -> str:
+    return segment + ".outline"
+
+
 def inbox_shard(shard: int) -> str:
     return f"{INBOX}{shard}/"
 

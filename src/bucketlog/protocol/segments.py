@@ -6,8 +6,10 @@ from msgspec import Struct
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap, wrap
+from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.outlines import Outline, SegmentOutline
+from bucketlog.protocol.records import SYSTEM
 
 
 class SegmentRef(Struct, frozen=True, array_like=True, gc=False):
@@ -35,6 +37,26 @@ def decode_segment(ref: SegmentRef, store_id: bytes, data: bytes) -> list[Frame]
     if frames[0].round != ref.first_round or frames[-1].chain != ref.last_chain:
         raise Corrupt("the segment is not the one that head refers to")
     return frames
+
+
+def encode_outline(ref: SegmentRef, store_id: bytes, frames: Sequence[Frame]) -> bytes:
+    keys, authors, others = set[bytes](), set[str](), []
+    for frame in frames:
+        keys.update(frame.inline_keys())
+        for _, note in frame.commit_notes():
+            authors.add(note.author)
+            if note.attachment or frame.is_reset:
+                others.append(note.outline.keys if note.outline else Outline([b""]))
+    own = Outline.of(sorted(key for key in keys if key < SYSTEM), most_prefixes=256, most_filtered=len(keys))
+    outline = SegmentOutline(ref.key, sorted(authors), [own, *others])
+    return wrap(Kind.OUTLINE, store_id, frames[-1].lineage, compress(pack(outline)))
+
+
+def decode_outline(ref: SegmentRef, store_id: bytes, data: bytes) -> SegmentOutline:
+    outline = unpack(expand(unwrap(Kind.OUTLINE, store_id, data)), SegmentOutline)
+    if outline.segment != ref.key:
+        raise Corrupt("the outline is of another segment")
+    return outline
 
 
 def oldest_attachment(frames: Sequence[Frame]) -> int | None:

@@ -40,6 +40,8 @@ class Sent(_Event):
     lease: str = ""
     generation: int = 0  # the grant that fences it; for a job, the one that its attempt started under
     rewinds_to: int | None = None
+    reverts: int | None = None
+    skips_changed: bool = False  # of a revert
     job: str = ""  # it is this job's result, which no reply need follow
 
 

@@ -56,7 +56,27 @@ class Model:
                 return
             yield self._keys[place]
 
+    def _undoing(self, history: History, sent: Sent, reverted: int, commit: int) -> dict[str, Record | None]:
+        """A key that was changed and changed back may have been skipped in between, which only the log can tell."""
+        changes: dict[str, Record | None] = {}
+        entry = history.log.get(commit)
+        logged = {*entry.put, *entry.delete} if entry and entry.put is not None else None
+        for key in self.changes.get(reverted, ()):
+            old, given, now = (
+                record and record[:1] for record in (self.get(key, at) for at in (reverted - 1, reverted, commit - 1))
+            )
+            if old == given:
+                continue
+            if now != given and not sent.skips_changed:
+                history.fail("wrong changes", f"{sent} is commit {commit}, but {key!r} had been changed since")
+            may_skip = sent.skips_changed and logged is not None and self.commits_changing(key, reverted, commit)
+            if now == given and not (may_skip and key not in (logged or ())):
+                changes[key] = (old[0], commit) if old else None
+        return changes
+
     def _effect(self, history: History, sent: Sent, commit: int) -> dict[str, Record | None]:
+        if sent.reverts is not None:
+            return self._undoing(history, sent, sent.reverts, commit)
         changes: dict[str, Record | None] = dict.fromkeys(sent.delete)
         changes.update((key, (value, commit)) for key, value in sent.put.items())
         for key, amount in sent.add.items():

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from contextvars import Context, ContextVar
+from functools import partial
 from types import MappingProxyType
 from typing import Any
 
@@ -99,6 +100,11 @@ class Recorder:
     async def rewind(self, to: int) -> Any:
         return await self.write(lambda id: self.db.rewind(to, message=id), rewinds_to=to)
 
+    async def revert(self, commit: int, skip_changed: bool) -> Any:
+        """It must be small enough for one commit."""
+        reverting = partial(self.db.revert, commit, skip_changed=skip_changed)
+        return await self.write(lambda id: reverting(message=id), reverts=commit, skips_changed=skip_changed)
+
     async def write(self, send: Callable[[str], Awaitable[Any]], **meaning: Any) -> Any:
         """Any other write, such as an import. `send` is given its message, and `meaning` is the fields of `Sent`."""
         self.record(Sent, id=(id := self.new_id()), **meaning, **_fence.get())
@@ -156,6 +162,20 @@ class Recorder:
             record = await self.db.get_at(key, commit)
         self.record(Read, began=began, commit=commit, lineage=record.lineage, seen=[_seen(key, [record])], is_past=True)
         return record
+
+    async def scan_at(self, prefix: str, commit: int) -> None:
+        with self.operation("scan at") as began:
+            scan = await self.db.scan(prefix, at=commit)
+            seen = _seen(prefix, scan, is_prefix=True)
+        self.record(Read, began=began, commit=commit, lineage=scan.lineage, seen=[seen], is_past=True)
+
+    async def show(self, commit: int) -> None:
+        with self.operation("show") as began:
+            shown = await self.db.show(commit)
+        old = [Seen(it.key, {it.key: (it.old_value, it.old_version)} if it.old_version else {}) for it in shown]
+        self.record(Read, began=began, commit=commit - 1, seen=old, is_past=True)
+        changes = [(commit, it.key, it.value, not it.deleted) for it in shown]
+        self.record(Watched, prefix="", after=commit - 1, through=commit, changes=changes)
 
     async def watch(self, prefix: str, after: int, seconds: float) -> None:
         feed, events = self.db.watch(prefix, after), []
@@ -258,5 +278,8 @@ class Recorder:
                     self.in_doubt[id] = error.id  # type: ignore[attr-defined]
                 self.record(Reply, id=id, status="unknown" if is_unknown else "refused", error=_error_name(error))
             raise
-        self.record(Reply, id=id, status="saved", commit=saved.commit, lineage=saved.lineage)
+        if saved.commit is None:  # there was nothing to write
+            self.record(Reply, id=id, status="refused")
+        else:
+            self.record(Reply, id=id, status="saved", commit=saved.commit, lineage=saved.lineage)
         return saved

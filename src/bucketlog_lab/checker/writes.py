@@ -40,7 +40,7 @@ def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> No
         changes = model.changes[commit]
         put = {key: record[0] for key, record in changes.items() if record}
         must_delete = {key for key, record in changes.items() if not record and model.get(key, commit - 1)}
-        if entry.put != put or not must_delete <= set(entry.delete) <= set(sent.delete):
+        if entry.put != put or not must_delete <= set(entry.delete) <= must_delete.union(sent.delete):
             history.fail("wrong sum" if sent.add else "wrong changes", f"{sent} should put {put}, but is {entry}")
 
 
@@ -51,6 +51,9 @@ def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) ->
     losses = history.all(BucketLost)
     if sent.seen or losses or any(shown < commit < end for commit in model.resets):
         return True
+
+    if (reverted := sent.reverts) is not None:
+        return any(model.commits_changing(key, reverted, end) for key in model.changes.get(reverted, ()))
 
     def states(key: str) -> list[Record]:
         return [model.get(key, commit) or (0, 0) for commit in (first, *model.commits_changing(key, first, end))]

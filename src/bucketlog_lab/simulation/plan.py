@@ -34,6 +34,7 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "upkeep_stagger_s": (0.5, 5.0),
     "merge_segments": (1, 3, 8),
     "merge_least_bytes": (1000, 512 << 10),
+    "outlined_bytes": (0, 0, 256 << 10),
     "merge_most_bytes": (4000, 8 << 20),
     "snapshot_least_bytes": (1000, 4000, 2 << 20),
     "carried_bytes": (200, 1 << 20),

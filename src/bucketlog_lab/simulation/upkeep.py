@@ -1,4 +1,4 @@
-"""Activities that reshape the log. Snapshots, merges and collection also happen unasked."""
+"""Activities that reshape the log, or read and undo its past. Snapshots, merges and collection also happen unasked."""
 
 import io
 import json
@@ -35,6 +35,24 @@ async def import_records(client: Client) -> None:
     await client.write(lambda id: client.node.db.import_file(file, message=id), put=rows)
 
 
+async def _some_commit(client: Client) -> int | None:
+    """One that has a list of changes."""
+    with client.operation("log"):
+        entries = await client.node.db.log(after=max(0, records.recent_commit(client) - 1), limit=1, brief=True)
+    return next((entry.commit for entry in entries if entry.went_back_to is None), None)
+
+
+async def revert(client: Client) -> None:
+    if commit := await _some_commit(client):
+        await client.revert(commit, skip_changed=client.rng.random() < 0.5)
+
+
+async def see_the_past(client: Client) -> None:
+    await client.scan_at(records.some_prefix(client), records.recent_commit(client))
+    if commit := await _some_commit(client):
+        await client.show(commit)
+
+
 async def impatient_reset(client: Client) -> None:
     await records.impatiently(client.rng.choice((rewind, import_records))(client), client.rng.expovariate(2))
 
@@ -45,5 +63,7 @@ ACTIVITIES: dict[str, Activity] = {
     "verify": verify,
     "rewind": rewind,
     "import": import_records,
+    "revert": revert,
+    "see the past": see_the_past,
     "impatient reset": impatient_reset,
 }

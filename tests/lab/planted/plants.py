@@ -15,6 +15,7 @@ from bucketlog.bucket.interface import Hint, NotModified, Unknown
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
+from bucketlog.history.revert import Revert
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs import manage as management
 from bucketlog.jobs import submit as submissions
@@ -295,3 +296,13 @@ def collection_has_no_floor(named_from, key, floor):
 def an_import_drops_the_writes_made_during_it(carry, replacement, changes):
     if replacement.went_back_to is not None or not any(part.ref.imported for part in replacement.parts):
         carry(replacement, changes)
+
+
+# History
+
+
+@plant(Revert, "_plan_at", breaks=["wrong changes"], needs=["burst", "revert"])
+def a_revert_expects_only_its_first_key(plan_at, *args):
+    plan = plan_at(*args)
+    del plan.request.expect[1:]
+    return plan

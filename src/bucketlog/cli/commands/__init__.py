@@ -43,7 +43,9 @@ GROUPS = {
     ],
     "History": [
         Command("log", "history.log", "List commits, newest first"),
+        Command("show", "history.show", "Show a commit's changes, with each old value beside the new"),
         Command("watch", "history.watch", "Print changes as they are committed"),
+        Command("revert", "history.revert", "Undo one commit, and keep the later ones"),
     ],
     "Leases and jobs": [
         Command("lock", "leases.lock", "Run a command under a lease"),

@@ -7,7 +7,7 @@ from typing import IO, cast
 
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN, Console
-from bucketlog.cli.options import MESSAGE, OFFLINE, PREFIX, Option, takes
+from bucketlog.cli.options import AT, MESSAGE, OFFLINE, PREFIX, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 
@@ -66,11 +66,12 @@ async def import_file(session: Session) -> None:
     PREFIX,
     Option("-o --output FILE", "write this file instead, whole or not at all; gzipped if it ends in .gz"),
     OFFLINE,
+    AT,
 )
 async def export(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:
-        done = await db.export(args.output or cast(IO[bytes], _Output(console)), args.prefix)
+        done = await db.export(args.output or cast(IO[bytes], _Output(console)), args.prefix, at=args.at)
         if args.output:
             console.done(done, f"Exported {text.counted(done.records, 'record')} at {session.place(done.commit)}.")
         else:

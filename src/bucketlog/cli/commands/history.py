@@ -1,24 +1,33 @@
-"""`log` and `watch`."""
+"""`log`, `show`, `watch` and `revert`."""
 
 import os
 from argparse import Namespace
 from collections.abc import Iterator
+from datetime import datetime, timedelta
+from functools import partial
 
 from msgspec.structs import asdict
 
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.options import PREFIX, Option, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, moment, takes, whole_number
 from bucketlog.cli.session import Session
-from bucketlog.history.events import Commit, Event, LineageChanged
+from bucketlog.errors import Conflict
+from bucketlog.history.events import Commit, Difference, Event, LineageChanged, Reverted
 
 _TERMINAL_COMMITS = 20
 _SHOWN_KEYS = 10
+_PRINTED_AT_ONCE = 1000
+_COMMIT = Option("COMMIT", "its number, from `bucketlog log`", type=whole_number)
 
 
 @takes(
     Option("[PREFIX]", "only the commits that changed a key that starts with this"),
     Option("--key KEY", "only the commits that changed this key, with its values"),
+    Option("--author TEXT", "only the commits whose author's name has this in it", default=""),
+    Option("--since TIME", "only the commits from then on: a time ago such as 2h, or a date", type=moment),
+    Option("--until TIME", "only the commits up to then", type=moment),
     Option("-n --limit N", "at most this many; 20 on a terminal", type=whole_number),
     Option("--from COMMIT", "from this commit on, oldest first", type=whole_number, dest="first", excludes="start"),
     Option("--after COMMIT", "from the commit after this one, oldest first", type=whole_number, excludes="start"),
@@ -33,7 +42,16 @@ async def log(session: Session) -> None:
     async with session.open() as db:
         count = 0
         async for commit in db.log(
-            args.prefix, key=args.key, limit=limit, after=after, oldest_first=args.reverse, system=args.system
+            args.prefix,
+            key=args.key,
+            author=args.author,
+            since=await _dated(db, args.since),
+            until=await _dated(db, args.until),
+            limit=limit,
+            after=after,
+            oldest_first=args.reverse,
+            system=args.system,
+            brief=not console.is_json,
         ):
             count += 1
             if console.is_json:
@@ -44,6 +62,65 @@ async def log(session: Session) -> None:
             session.note_count(0, "matching commit", db.position.commit, db.position.lineage)
         elif is_a_glance and count == limit:
             console.note(f"Showing {limit} commits; --limit N shows more.")
+
+
+@takes(_COMMIT, PREFIX, Option("-n --limit N", "at most this many keys", type=whole_number))
+async def show(session: Session) -> None:
+    args, console = session.args, session.console
+    async with session.open() as db:
+        about = await db.log(after=max(0, args.commit - 1), limit=1, system=True, brief=True)
+        if about and about[0].commit == args.commit and not console.is_json:
+            console.lines(map(text.safe, _heading(about[0])))
+            if about[0].went_back_to is not None:
+                return
+        batch, count = list[Difference](), 0
+
+        def flush() -> None:
+            if console.is_json:
+                console.documents(batch)
+            else:
+                console.lines(text.safe(line) for difference in batch for line in _compare(difference))
+            batch.clear()
+
+        async for difference in db.show(args.commit, args.prefix, limit=args.limit):
+            batch.append(difference)
+            if (count := count + 1) % _PRINTED_AT_ONCE == 0:
+                flush()
+        flush()
+        session.note_count(count, "change", args.commit, about[0].lineage)
+
+
+@takes(
+    _COMMIT,
+    Option("--skip-changed", "leave the keys that have been changed since, instead of stopping"),
+    DRY_RUN,
+    YES,
+    MESSAGE,
+)
+async def revert(session: Session) -> int:
+    args, console = session.args, session.console
+    async with session.open_to_write() as db:
+        run = partial(db.revert, args.commit, skip_changed=args.skip_changed, message=args.message)
+        try:
+            if session.would_ask and ((plan := await run(dry_run=True)).restored or plan.deleted):
+                url = checkout_of(db).bucket.url
+                session.require_consent("Revert", f"Reverting commit {args.commit} of {url} would {_effects(plan)}.")
+            session.advice = f"If some of it was saved, `bucketlog revert {args.commit} --skip-changed` finishes it."
+            done = await run(dry_run=args.dry_run)
+        except Conflict as conflict:
+            if not console.is_json:
+                console.lines(map(text.show_key, conflict.keys))
+            return console.error("Conflict", str(conflict), conflict.exit_code, key=conflict.key, keys=conflict.keys)
+        skipped = [f"    skipped {text.show_key(key)}" for key in done.skipped]
+        if args.dry_run:
+            console.result(done, f"Reverting commit {args.commit} would {_effects(done)}.", *skipped)
+        elif done.commit is None:
+            console.done(done, f"Commit {args.commit} has left nothing to revert, so nothing was written.", *skipped)
+        else:
+            place = f"commit {done.commit}" if done.commits == 1 else f"{done.commits} commits, up to {done.commit}"
+            summary = f"put back {text.counted(done.restored, 'record')} and deleted {done.deleted:,}"
+            console.done(done, f"Reverted commit {args.commit} in {place}: {summary}.", *skipped)
+    return 0
 
 
 @takes(
@@ -78,6 +155,27 @@ def _after(args: Namespace) -> int | None:
     return after
 
 
+async def _dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetime | float | None:
+    """A time ago is by the bucket's clock, as the log's times are."""
+    if not isinstance(when, timedelta):
+        return when
+    await db.sync()
+    return checkout_of(db).client.time() - when.total_seconds()
+
+
+def _effects(plan: Reverted) -> str:
+    skipping = f", skipping {len(plan.skipped):,} changed since" if plan.skipped else ""
+    return f"put back {text.counted(plan.restored, 'record')} and delete {plan.deleted:,}{skipping}"
+
+
+def _compare(difference: Difference) -> Iterator[str]:
+    yield f"{'del' if difference.deleted else 'put'} {text.show_key(difference.key)}"
+    if difference.old_version:
+        yield f"  - {text.to_json(difference.old_value).decode()}"
+    if not difference.deleted:
+        yield f"  + {text.to_json(difference.value).decode()}"
+
+
 def _kind(event: Event) -> str:
     return "lineage" if isinstance(event, LineageChanged) else "delete" if event.deleted else "put"
 
@@ -90,16 +188,22 @@ def _watch_line(event: Event) -> str:
     return f"{event.commit}\tput\t{text.show_key(event.key)}\t{text.to_json(event.value).decode()}"
 
 
-def _describe(commit: Commit, with_values: bool) -> Iterator[str]:
+def _heading(commit: Commit) -> Iterator[str]:
     yield f"commit {commit.commit}  {text.moment(commit.time)}  {commit.author}  {commit.message}".rstrip()
     if commit.went_back_to is not None:
         yield f"    {commit.kind} to commit {commit.went_back_to}, starting lineage {commit.lineage}"
     elif commit.kind != "commit":
         yield f"    {commit.kind}"
+
+
+def _describe(commit: Commit, with_values: bool) -> Iterator[str]:
+    yield from _heading(commit)
     for change in commit.changes[:_SHOWN_KEYS]:
         value = f"  {text.to_json(change.value).decode()}" if with_values and not change.deleted else ""
         yield f"    {'del' if change.deleted else 'put'} {text.show_key(change.key)}{value}"
-    if (more := len(commit.changes) - _SHOWN_KEYS) > 0:
-        yield f"    and {'over ' if commit.is_partial else ''}{more:,} more"
+    if commit.count is None and commit.is_partial:
+        yield "    and more"
+    elif (more := (commit.count or 0) - len(commit.changes[:_SHOWN_KEYS])) > 0:
+        yield f"    and {more:,} more"
     for change in commit.system_changes[:_SHOWN_KEYS]:
         yield f"    ({'del' if change.deleted else 'put'} {change.key})"

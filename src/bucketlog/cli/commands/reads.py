@@ -7,7 +7,7 @@ from functools import partial
 from bucketlog.api.views import Scan
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.options import KEY, OFFLINE, PREFIX, Option, takes, whole_number
+from bucketlog.cli.options import AT, KEY, OFFLINE, PREFIX, Option, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.local.view import Columns
 
@@ -15,7 +15,7 @@ from bucketlog.local.view import Columns
 @takes(
     KEY,
     OFFLINE,
-    Option("--at COMMIT", "as it was at this commit", type=whole_number, excludes="time"),
+    AT,
     Option("-r --raw", "print a string without its quotes"),
 )
 async def get(session: Session) -> int:
@@ -44,11 +44,14 @@ async def get(session: Session) -> int:
     Option("--keys", "print only the keys", excludes="shape"),
     Option("--count", "print only how many there are", excludes="shape"),
     OFFLINE,
+    AT,
 )
 async def scan(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:
-        found = await db.scan(args.prefix, start=args.start, end=args.end, reverse=args.reverse, limit=args.limit)
+        found = await db.scan(
+            args.prefix, start=args.start, end=args.end, reverse=args.reverse, limit=args.limit, at=args.at
+        )
         if args.count:
             count = found.count()
             console.result({"count": count, "commit": found.commit, "lineage": found.lineage}, str(count))

@@ -135,7 +135,8 @@ def _change(commit: Commit) -> str:
         what += f" to {commit.went_back_to}"
     elif changes := commit.changes:
         what = f"{what or ('del' if changes[0].deleted else 'put')} {changes[0].key[:200]}"
-        what += f" and {len(changes) - 1:,}{'+' * commit.is_partial} more" * (len(changes) > 1)
+        more = (commit.count or len(changes)) - 1
+        what += f" and {more:,}{'+' * (commit.count is None)} more" * (more > 0)
     elif commit.system_changes and not commit.message:
         what = f"({'del' if commit.system_changes[0].deleted else 'put'} {commit.system_changes[0].key})"
     return f"{what}: {commit.message}" if what and commit.message else what or commit.message

@@ -6,6 +6,7 @@ from bucketlog.cli import text
 from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
+from bucketlog.history.commits import undone_by_rewind
 from bucketlog.snapshots.reports import spell_span
 
 
@@ -48,9 +49,10 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
     if args.keep_history >= index.history_s:
         return
     losses = []
-    oldest = (await db.gc(dry_run=True, keep_history=args.keep_history)).oldest_commit
-    if oldest > index.snapshots[0].commit:
-        losses.append(f"This drops the history of {checkout.bucket.url} before commit {oldest}, for good.")
+    plan = await db.gc(dry_run=True, keep_history=args.keep_history)
+    if plan.oldest_commit > index.snapshots[0].commit:
+        losses.append(f"This drops the history of {checkout.bucket.url} before commit {plan.oldest_commit}, for good.")
+        losses.append(f"It deletes {text.counted(plan.objects, 'object')} ({text.size(plan.bytes)}).")
     if args.remember:
         losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
     if losses:
@@ -71,18 +73,22 @@ async def verify(session: Session) -> None:
         session.console.done(result, summary)
 
 
-@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), MESSAGE, YES)
+@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), DRY_RUN, MESSAGE, YES)
 async def rewind(session: Session) -> None:
     args = session.args
     async with session.open() as db:
-        now = await db.sync()
-        if args.to > now.commit:
-            raise InvalidInput(f"There is no commit {args.to}: the log ends at {now.commit}. See `bucketlog log`.")
-        session.require_consent(
-            "Rewind",
-            f"This puts every record of {checkout_of(db).bucket.url} back as it was at commit {args.to}, for every "
-            f"checkout, undoing {text.counted(now.commit - args.to, 'commit')}.",
-        )
+        if args.dry_run or not args.yes:
+            undone = await undone_by_rewind(checkout_of(db), args.to)
+            explanation = (
+                f"This puts every record of {checkout_of(db).bucket.url} back as it was at commit {args.to}, for every "
+                f"checkout, undoing {text.counted(undone.commits, 'commit')} by "
+                f"{text.counted(undone.authors, 'author')}, with {text.counted(undone.changes, 'change')} to records. "
+                "`bucketlog revert` undoes just one commit."
+            )
+            if args.dry_run:
+                session.console.result(undone, explanation)
+                return
+            session.require_consent("Rewind", explanation)
         saved = await db.rewind(args.to, message=args.message)
         session.console.done(
             saved, f"Rewound to commit {args.to}, as commit {saved.commit} of lineage {saved.lineage}."

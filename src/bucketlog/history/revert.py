@@ -1,0 +1,144 @@
+"""Undoes one commit by ordinary writes, each of which expects the record that it replaces.
+
+A key counts as changed since if it no longer has the value that the commit gave it. Versions would not do: reverting
+a later commit puts the value back under a new one.
+"""
+
+from collections.abc import Sequence
+from contextlib import aclosing
+from functools import partial
+from typing import Final, NamedTuple
+
+from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
+from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.differences import Differences, differences
+from bucketlog.history.events import Reverted
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Writes
+
+_NAMED_KEYS: Final = 10
+_SMALLEST_PIECE: Final = 1000
+_SHRINKING: Final = 8
+
+
+class _Plan(NamedTuple):
+    request: Request
+    changed: list[bytes]
+
+
+class _Tally:
+    def __init__(self) -> None:
+        self.restored = self.deleted = 0
+        self.changed: list[str] = []
+
+    def add(self, plan: _Plan) -> None:
+        values = plan.request.writes.values
+        self.deleted += (deleted := values.count(None))
+        self.restored += len(values) - deleted
+        self.changed += map(bytes.decode, plan.changed)
+
+
+class Revert:
+    """Every key is checked before any is written."""
+
+    def __init__(self, checkout: Checkout, commit: int, skip_changed: bool, message: str, fences: Sequence[Fence]):
+        self._checkout = checkout
+        self._archive = Archive(checkout)
+        self._commit = commit
+        self._skip_changed = skip_changed
+        self._message = message or f"revert commit {commit}"
+        self._fences = fences
+        self._done = _Tally()
+        self._saved: list[Decision] = []
+
+    async def run(self, dry_run: bool) -> Reverted:
+        try:
+            await self._archive.refresh()
+            tally, only = await self._check()
+            if not dry_run:
+                await self._write(*only) if only else await self._write_all()
+                tally = self._done
+        except Error as error:
+            if not self._saved or isinstance(error, OutcomeUnknown):
+                raise
+            cause = f"{error.key!r} was changed" if isinstance(error, Conflict) and error.key else type(error).__name__
+            raise Unfinished(
+                f"The revert put back {self._done.restored + self._done.deleted:,} records, up to commit "
+                f"{self._saved[-1].commit}, and then stopped ({cause}). Finish it with `--skip-changed`."
+            ) from error
+        finally:
+            self._archive.forget()
+        last = self._saved[-1] if self._saved else None
+        commit, lineage = last.commit if last else None, (last or self._checkout.position).lineage.hex()
+        return Reverted(commit, lineage, tally.restored, tally.deleted, tally.changed, len(self._saved), dry_run)
+
+    async def _check(self) -> tuple[_Tally, tuple[Differences, _Plan] | None]:
+        """With the batch and its plan, if there is only one."""
+        tally, only, count = _Tally(), None, 0
+        async with aclosing(differences(self._archive, self._commit, Wanted())) as batches:
+            async for batch in batches:
+                tally.add(plan := await self._plan(batch))
+                only = (batch, plan) if (count := count + 1) == 1 else None
+        self._require_unchanged(tally.changed)
+        return tally, only
+
+    async def _write_all(self) -> None:
+        async with aclosing(differences(self._archive, self._commit, Wanted())) as batches:
+            async for batch in batches:
+                await self._write(batch, await self._plan(batch))
+
+    async def _write(self, batch: Differences, plan: _Plan) -> None:
+        """If others keep changing its keys and those are to be skipped, it goes on in pieces that can get through."""
+        checkout, done, count, conflicts = self._checkout, 0, len(batch.keys), 0
+        give_up_at = checkout.env.now() + checkout.timeout_s
+        while True:
+            self._require_unchanged([key.decode() for key in plan.changed])
+            try:
+                if plan.request.expect:
+                    self._saved.append(await checkout.commit(plan.request, self._fences))
+            except Conflict:
+                conflicts += 1
+                if self._skip_changed and count > _SMALLEST_PIECE:
+                    count = count if conflicts == 1 else max(count // _SHRINKING, _SMALLEST_PIECE)
+                    give_up_at = checkout.env.now() + checkout.timeout_s
+                elif conflicts > 1 and checkout.env.now() >= give_up_at:
+                    raise
+            else:
+                self._done.add(plan)
+                if (done := done + count) >= len(batch.keys):
+                    return
+                count, give_up_at = 2 * count, checkout.env.now() + checkout.timeout_s
+            piece = slice(done, done + count)
+            plan = await self._plan(Differences(batch.keys[piece], batch.values[piece], batch.old[piece]))
+
+    async def _plan(self, batch: Differences) -> _Plan:
+        async def plan() -> _Plan:
+            view = await self._checkout.read(lambda view: view, 0)
+            return await self._checkout.env.offload(partial(self._plan_at, view, batch))
+
+        return await self._checkout.repairing(plan)
+
+    def _plan_at(self, view: LocalView, batch: Differences) -> _Plan:
+        writes, expect, changed = Writes(), [], []
+        for key, value, old, now in zip(*batch, view.get_many(batch.keys), strict=True):
+            if (old_value := old[0] if old else None) == value:
+                continue
+            if (now[0] if now else None) == value:
+                writes.keys.append(key)
+                writes.values.append(old_value)
+                expect.append((key, now[1] if now else 0))
+            else:
+                changed.append(key)
+        return _Plan(Request(writes, expect, message=self._message, lineage=view.position.lineage), changed)
+
+    def _require_unchanged(self, changed: list[str]) -> None:
+        if changed and not self._skip_changed:
+            more = f" and {len(changed) - _NAMED_KEYS:,} more" if len(changed) > _NAMED_KEYS else ""
+            raise Conflict(
+                f"Keys have been changed since commit {self._commit}, so nothing was written: "
+                f"{', '.join(map(repr, changed[:_NAMED_KEYS]))}{more}. Use `--skip-changed` to revert the rest.",
+                changed[0],
+                changed,
+            )

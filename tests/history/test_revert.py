@@ -1,0 +1,167 @@
+"""A revert undoes one commit, and never what someone else has written."""
+
+import asyncio
+from random import Random
+
+import pytest
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records
+
+from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, Unavailable, Unfinished
+from bucketlog.history import differences, revert
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def values(db):
+    return {key: value for key, (value, _) in (await records(db)).items()}
+
+
+@pytest.mark.parametrize("kind", ["commit", "attachment", "import"])
+@virtual
+async def test_a_revert_puts_back_one_commits_records_and_keeps_later_ones(kind):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        await a.db.commit(put={"same": 0, "replaced": {"n": 1}, "deleted": None})
+        await a.db.snapshot()
+        await fill(a.db, 20)
+        before = await values(a.db)
+        put = {"same": 0, "replaced": 2, "added": "x" * (3000 if kind == "attachment" else 1)}
+        if kind == "import":
+            mistake = await bulk_import(a.db, put)
+        else:
+            mistake = (await a.db.commit(put=put, delete=["deleted", "never"])).commit
+        later = await a.db.commit(put={"later": 1, "same": 5})
+        restored = 1 if kind == "import" else 2
+
+        plan = await b.db.revert(mistake, dry_run=True)
+        assert (plan.commit, plan.restored, plan.deleted, plan.commits) == (None, restored, 1, 0)
+        assert (await b.db.sync()).commit == later.commit
+        done = await b.db.revert(mistake)
+        assert (done.commit, done.restored, done.deleted, done.skipped) == (later.commit + 1, restored, 1, [])
+        assert await values(a.db) == before | {"later": 1, "same": 5}
+        [entry] = await a.db.log(limit=1)
+        assert (entry.author, entry.message, entry.kind) == ("b", f"revert commit {mistake}", "commit")
+        assert done.lineage == later.lineage and await joined_records(world) == await records(a.db)
+
+
+@virtual
+async def test_keys_changed_since_stop_it_unless_they_are_skipped():
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        await db.commit(put=dict.fromkeys("abcde", 0))
+        mistake = (await db.commit(put=dict.fromkeys("abcd", 1), delete=["e"])).commit
+        last = await db.commit(put={"a": 2, "c": 0, "e": 2}, delete=["b"])
+        for dry_run in True, False:
+            with pytest.raises(Conflict, match="'a', 'b', 'c', 'e'") as refusal:
+                await db.revert(mistake, dry_run=dry_run)
+            assert (refusal.value.key, refusal.value.keys) == ("a", ["a", "b", "c", "e"])
+        assert (await db.sync()).commit == last.commit
+        done = await db.revert(mistake, skip_changed=True, message="oops")
+        assert (done.restored, done.skipped) == (1, ["a", "b", "c", "e"])
+        assert await values(db) == {"a": 2, "c": 0, "d": 0, "e": 2}
+        assert (await db.revert(mistake, skip_changed=True)).commit is None
+
+
+@virtual
+async def test_commits_can_be_reverted_newest_first_and_a_revert_can_be_reverted():
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        commits = [(await db.put("k", n)).commit for n in range(3)]
+        for commit in reversed(commits):
+            done = await db.revert(commit)
+        assert await values(db) == {}
+        await db.revert(done.commit)
+        assert await values(db) == {"k": 0}
+
+
+@virtual
+async def test_leases_jobs_rewinds_and_collected_commits_are_not_reverted():
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        first = await db.commit(put={"k": 1}, submit=[{"name": "job", "id": "job"}])
+        async with db.lease("deploy", ttl=5) as lease:
+            assert (await db.revert(lease.generation)).commit is None
+            assert (await db.revert(first.commit)).deleted == 1
+        assert (await db.jobs.show("job")).state == "pending"
+        rewound = await db.rewind(first.commit)
+        with pytest.raises(InvalidInput, match=f"rewind --to {rewound.commit - 1}"):
+            await db.revert(rewound.commit)
+        for commit in 0, 99, -1, "1":
+            with pytest.raises(InvalidInput):
+                await db.revert(commit)
+        await db.gc(keep_history=0)
+        with pytest.raises(HistoryGone):
+            await db.revert(first.commit)
+
+
+@virtual
+async def test_a_revert_under_a_lost_lease_writes_nothing():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        saved = await a.db.put("k", 1)
+
+        async def revert_late():
+            async with a.db.lease("deploy", ttl=3):
+                world.bucket.inject("internal", client="a")
+                await asyncio.sleep(10)
+                world.bucket.heal()
+                await a.db.revert(saved.commit)
+
+        with pytest.raises(LeaseLost):
+            await a.run(revert_late())
+        assert await values(a.db) == {"k": 1}
+
+
+@pytest.mark.parametrize("skip_changed", [False, True])
+@pytest.mark.parametrize("races", [1, 3, 30])
+@virtual
+async def test_a_write_that_gets_in_just_before_it_is_never_undone(races, skip_changed, monkeypatch):
+    monkeypatch.setattr(revert, "_SMALLEST_PIECE", 2)
+    with World(tuning=ON_REQUEST) as world:
+        a, b, random = await world.start("a"), await world.start("b"), Random(races)
+        keys, theirs = [f"k/{n:03d}" for n in range(300)], {}
+        await a.db.commit(put=dict.fromkeys(keys, "old"))
+        mistake = await a.db.commit(put=dict.fromkeys(keys, "wrong"))
+
+        async def commit_after_a_rival(request, fences, commit=a.db._checkout.commit):
+            if len(theirs) < races:
+                await b.db.put(key := random.choice(keys), "theirs")
+                theirs[key] = "theirs"
+            return await commit(request, fences)
+
+        monkeypatch.setattr(a.db._checkout, "commit", commit_after_a_rival)
+        if skip_changed:
+            done = await a.db.revert(mistake.commit, skip_changed=True)
+            assert (done.commits == 1) == (races == 1)
+            assert done.restored + len(done.skipped) == 300 and theirs.keys() >= set(done.skipped)
+        else:
+            with pytest.raises(Conflict) as refusal:
+                await a.db.revert(mistake.commit)
+            assert refusal.value.keys == list(theirs)
+        assert await values(a.db) == dict.fromkeys(keys, "old" if skip_changed else "wrong") | theirs
+
+
+@virtual
+async def test_too_many_keys_for_one_commit_are_all_checked_first_and_can_be_finished_later(monkeypatch):
+    monkeypatch.setattr(differences, "MAX_COMMIT_RECORDS", 30)
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        await db.put("k/000", "old")
+        mistake = await bulk_import(db, {f"k/{n:03d}": n for n in range(100)})
+        last = await db.put("k/099", "theirs")
+        with pytest.raises(Conflict):
+            await db.revert(mistake)
+        assert (await db.sync()).commit == last.commit
+
+        async def commit_once(request, fences, commit=db._checkout.commit):
+            if db.position.commit > last.commit:
+                raise Unavailable("down")
+            return await commit(request, fences)
+
+        with monkeypatch.context() as outage:
+            outage.setattr(db._checkout, "commit", commit_once)
+            with pytest.raises(Unfinished, match="put back 30 records"):
+                await db.revert(mistake, skip_changed=True)
+        done = await db.revert(mistake, skip_changed=True)
+        assert (done.deleted, done.commits) == (69, 3)
+        assert await values(db) == {"k/000": "old", "k/099": "theirs"}
