@@ -24,6 +24,7 @@ WORKLOADS = {
     "jobs": "1,400 runners do 15,000 trivial jobs, with or without faults",
     "idle-start": "single jobs are submitted to an idle fleet",
     "midnight": "1,500 scheduled jobs fall due at once",
+    "ledger": "ten jobs are listed, and a runner starts, with a million in the ledger",
     "takeover": "runners die while they hold jobs",
     "held-leases": "1,400 leases are held while half of all requests get 503, and watching them is counted",
     "outage": "the store is down for longer than the TTL while 1,400 jobs run",
