@@ -59,7 +59,7 @@ class AsyncJobLedger:
         self, state: str | None = None, name: str | None = None, limit: int | None = None
     ) -> builtins.list[Job]:
         """Oldest first. A limit keeps the newest."""
-        from bucketlog.jobs.manage import list_jobs, read_whole_ledger
+        from bucketlog.jobs.listing import list_jobs, read_whole_ledger
 
         checkout = self._database._checkout
         require_limit(limit)

@@ -12,7 +12,7 @@ from bucketlog.checkout import LocalView
 from bucketlog.errors import Error
 from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.manage import latest_failures, read_whole_ledger
+from bucketlog.jobs.listing import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
 from bucketlog.leases.grants import open_grants
 from bucketlog.protocol.records import prefix_end, show_key

@@ -16,7 +16,7 @@ from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import Capabilities
-from bucketlog.jobs.manage import read_whole_ledger
+from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler

@@ -1,50 +1,17 @@
-"""Listing, cancelling and retrying jobs."""
+"""Cancelling and retrying jobs."""
 
-import heapq
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeVar, get_args
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, InvalidInput
+from bucketlog.errors import Conflict
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.ledger import JobEntry, JobRecord
-from bucketlog.jobs.model import Job, JobState
-from bucketlog.protocol import records
+from bucketlog.jobs.ledger import JobEntry
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Changes, State, Writes, prefix_end
+from bucketlog.protocol.records import SYSTEM, Changes, State, Writes
 
-T = TypeVar("T")
 JobEdit = Callable[[JobEntry, float], Request | None]  # None if the job is already as wanted
-
-
-async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
-    """Off the loop, since a week of jobs would hold up renewals."""
-
-    async def read() -> T:
-        view = await checkout.read(lambda view: view, max_staleness_s)
-        return await checkout.env.offload(lambda: reader(view))
-
-    return await checkout.repairing(read)
-
-
-def list_jobs(
-    ledger_state: records.State, state: str | None, name: str | None, limit: int | None, now: float
-) -> list[Job]:
-    """Oldest first. A limit keeps the newest."""
-    if state is not None and state not in get_args(JobState):
-        raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
-    named = (entry.show(now) for entry in _entries(ledger_state) if name in (None, entry.stored.name))
-    jobs = (job for job in named if state in (None, job.state))
-    return sorted(jobs if limit is None else heapq.nlargest(limit, jobs, key=_age), key=_age)
-
-
-def latest_failures(state: records.State, limit: int, now: float) -> list[Job]:
-    """The jobs that ended last as `failed` or `lost`. It decodes few of the others."""
-    ended = (entry for entry in _entries(state, b'"failed"', b'"lost"') if entry.stored.state in ("failed", "lost"))
-    return [entry.show(now) for entry in heapq.nlargest(limit, ended, key=lambda entry: entry.version)]
 
 
 def cancellation(entry: JobEntry, now: float) -> Request | None:
@@ -80,17 +47,6 @@ def retrial(entry: JobEntry, now: float) -> Request | None:
     elif stored.due_at is None:
         return None
     return ledger.transition(entry, replace(stored, due_at=None), f"retry job {entry.id}")
-
-
-def _entries(state: records.State, *words: bytes) -> Iterator[JobEntry]:
-    """Given words, only the jobs whose records hold one of them."""
-    for key, value, version in state.scan(keys.JOB, prefix_end(keys.JOB)):
-        if not words or any(word in value for word in words):
-            yield ledger.entry_of(state, key.removeprefix(keys.JOB).decode(), ledger.decode(value, JobRecord), version)
-
-
-def _age(job: Job) -> tuple[float, str]:
-    return job.submitted_at, job.id
 
 
 class UndoneJobs:

@@ -18,7 +18,7 @@ from xxhash import xxh3_128_hexdigest
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.jobs import keys
-from bucketlog.jobs.manage import read_whole_ledger
+from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.local.disk import entries, replace_file
 from bucketlog.protocol.records import prefix_end

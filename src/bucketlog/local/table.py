@@ -12,7 +12,7 @@ import weakref
 from array import array
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import file_digest
 from pathlib import Path
 from typing import Final, Protocol, TypeAlias
@@ -158,6 +158,11 @@ class Table:
                 batch = cut(batch, bisect_left(batch.keys, start), bisect_left(batch.keys, end))
             if batch.keys:
                 yield batch
+
+    def blocks_where(self, start: bytes, end: bytes, is_wanted: Callable[[bytes], object]) -> Stream:
+        """The blocks that reach into the range and whose bytes pass the test, highest first. No other is decoded."""
+        if start <= self.ref.last and end > self.ref.first:
+            yield from map(self._decode, filter(is_wanted, self._blocks(start, end, reverse=True)))
 
     def check(self, thorough: bool) -> None:
         try:

@@ -1,7 +1,7 @@
 """Reads records through the stack: the tail's layers, then runs, then parts."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, starmap
 from typing import cast
 
@@ -96,6 +96,18 @@ class LocalView:
         for batch in self.stream(start, end, reverse):
             keys, values, versions = batch.keys, cast(list[bytes], batch.values), batch.versions
             yield (keys[::-1], values[::-1], versions[::-1]) if reverse else (keys, values, versions)
+
+    def search(self, start: bytes, end: bytes, is_wanted: Callable[[bytes], object]) -> Iterator[tuple[bytes, bytes]]:
+        """Every key in the range whose value passes the test, and some with values that they had before. In no order.
+
+        The test is also given whole blocks, and must pass any bytes that hold a value which passes.
+        """
+        tables = reversed([*self.tables.parts, *self.tables.runs])
+        streams = [layer.stream(start, end, reverse=True) for layer in reversed(self.layers)]
+        for batch in chain(*streams, *(table.blocks_where(start, end, is_wanted) for table in tables)):
+            for key, value in zip(batch.keys, batch.values, strict=True):
+                if value and start <= key < end and is_wanted(value):
+                    yield key, value
 
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Row]:
         return cast(Iterator[Row], chain.from_iterable(starmap(zip, self.batches(start, end, reverse))))

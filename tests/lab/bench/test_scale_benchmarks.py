@@ -15,6 +15,7 @@ RUNS = [
     "rewind --changes 600",
     "behind --hours 2 --commits 20",
     "idle-follower --seconds 1 --only-awake",
+    "ledger --jobs 3000",
 ]
 
 
