@@ -51,8 +51,13 @@ Earlier entries use the old names:
 ## The command line
 
 One table held every option, far from the code that used it. Options now stand beside their handlers. Moving the names
-and summaries there too would make `--help` import every command, which took about 50 ms without cached bytecode. So that
-one list stays central. Only `completion` imports them all. Every help page and completion script is byte for byte the same.
+and summaries there too would make `--help` import every command, which took about 50 ms without cached bytecode. So
+that one list stays central. Only `completion` imports them all. Every help page and completion script is byte for byte
+the same.
+
+Start-up did not change. The quickest of 60 interleaved runs of `get`, on a shared machine, took 106 ms at 5550977 and
+105 ms at 198c66f, and `--help` took 96 and 98 ms. 0.1.0 took 100 and 91 ms, so about 5 ms had been lost before this
+work.
 
 ## The lab's lists of faults
 
