@@ -3,7 +3,9 @@
 import os
 import shutil
 import signal
+import tempfile
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -100,3 +102,23 @@ def shared_minio(no_cloud, tmp_path_factory):
 def minio(shared_minio, monkeypatch):
     set_environ(monkeypatch, shared_minio.environ())
     return shared_minio
+
+
+def other_server(name):
+    """Only on request, since each worker would start its own."""
+    if not os.environ.get("OTHER_SERVERS"):
+        pytest.skip("set OTHER_SERVERS=1 to test against Ceph and SeaweedFS")
+    import other_servers
+
+    with tempfile.TemporaryDirectory() as folder, getattr(other_servers, f"running_{name}")(Path(folder)) as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def ceph(no_cloud):
+    yield from other_server("ceph")
+
+
+@pytest.fixture(scope="session")
+def seaweedfs(no_cloud):
+    yield from other_server("seaweedfs")

@@ -107,5 +107,5 @@ def create_bucket_when_up(minio, process, log):
             return
         except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError) as error:
             if process.poll() is not None or time.monotonic() > deadline:
-                raise RuntimeError(f"MinIO did not start: {log.read_text()}") from error
+                raise RuntimeError(f"The server did not start: {log.read_text()}") from error
             time.sleep(0.1)

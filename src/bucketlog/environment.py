@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import resource
 import select
 import sys
 import threading
@@ -27,6 +28,8 @@ else:
 
 BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
 _SHARED_MEMORY = "/dev/shm"
+_MOUNTS = "/proc/self/mounts"
+_OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
 
 class Moment(NamedTuple):
@@ -159,6 +162,23 @@ def inherited_files() -> list[int]:
             if descriptor > 2 and os.get_inheritable(descriptor):
                 inherited.append(descriptor)
     return inherited
+
+
+def allow_open_files() -> None:
+    """A view holds every part of the copy open, and a Mac's shell starts with a limit of 256 files."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= soft < _OPEN_FILES:
+        with suppress(OSError, ValueError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard))
+
+
+def file_system_of(path: Path) -> str:
+    """Its type, such as ext4. Empty where the system does not list its mounts as Linux does."""
+    kinds = {}
+    with suppress(OSError), open(_MOUNTS, "rb") as file:
+        for _, place, kind, *_ in map(bytes.split, file):
+            kinds[Path(os.fsdecode(place.decode("unicode_escape").encode("latin-1")))] = kind.decode()
+    return next((kinds[folder] for folder in (path.resolve(), *path.resolve().parents) if folder in kinds), "")
 
 
 def usable_cores() -> int:

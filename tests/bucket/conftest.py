@@ -7,6 +7,7 @@ import uvloop
 from bucket.scripted_server import KEYS, ScriptedServer
 
 from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment
 
 
@@ -22,6 +23,7 @@ async def open_bucket():
 
         def open_(url, environ=None, env=None):
             bucket = S3Bucket(url, env or Environment(), environ)
+            bucket.traits.choose(Traits())  # so that each call is one request
             stack.push_async_callback(bucket.close)
             return bucket
 

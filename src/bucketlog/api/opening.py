@@ -15,8 +15,9 @@ from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.traits import Traits
 from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, allow_open_files
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
@@ -33,15 +34,22 @@ async def init_async(
     url: str,
     path: Location = ".",
     *,
+    sse: str | None = None,
+    sse_kms_key_id: str | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
     bucket: Bucket | None = None,
 ) -> Position:
-    """Create a store, and make `path` a checkout of it."""
+    """Create a store, and make `path` a checkout of it.
+
+    `sse` is the server-side encryption that every writer is to ask for: "AES256", or "aws:kms" with an optional key.
+    """
     from bucketlog.checkout.join import create_store, join_store
 
     shadow_outer_checkout(folder := _folder(path))
     async with _connected(_client(url, timeout, environment, bucket)) as client:
+        if (traits := Traits(sse, sse_kms_key_id)).sse and isinstance(client.bucket, S3Bucket):
+            client.bucket.traits.choose(traits)
         await create_store(client, folder)
         try:
             return Position.of(await join_store(client, folder))
@@ -117,6 +125,8 @@ def open_async(
         require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(path)
         client = _client(membership.url, timeout, environment, bucket)
+        if isinstance(client.bucket, S3Bucket):
+            client.bucket.traits.recall(folder)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
         return AsyncDatabase(checkout, max_staleness, follow)
 
@@ -191,6 +201,7 @@ def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | 
     require_positive(timeout, "timeout")
     env = env or Environment()
     env.author()  # a bad one is refused before anything is written
+    allow_open_files()
     return BucketClient(bucket or S3Bucket(url, env), env, timeout)
 
 

@@ -6,7 +6,7 @@ from functools import partial
 from typing import TypeVar
 from xml.etree.ElementTree import Element
 
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, Deadline
@@ -15,6 +15,7 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.settings import Endpoint, parse_location
+from bucketlog.bucket.traits import KMS, SSE_HEADER, SSE_KINDS, TRAITS, Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
 
@@ -35,7 +36,7 @@ _CAUSES = {
     "Unreachable": (
         "endpoint",
         "The server cannot be reached",
-        "Check the network, AWS_ENDPOINT_URL and AWS_REGION, and that the server is running.",
+        "Check the network, HTTPS_PROXY, AWS_ENDPOINT_URL and AWS_REGION, and that the server is running.",
     ),
     "BadCertificate": (
         "endpoint",
@@ -108,43 +109,72 @@ class _Examination:
             yield _missing_permission("list", "s3:ListBucket", listing)
         else:
             yield Diagnosis("list", Severity.OK, "The credentials are accepted, and may list the store.")
-        yield await self._read()
-        async for finding in self._write():
+        is_unlisted = not isinstance(listing, Unknown) and not listing.entries and listing.next_token is None
+        async for finding in self._read(is_unlisted):
+            yield finding
+        async for finding in self._write(is_unlisted):
             yield finding
         yield await self._versioning()
 
-    async def _read(self) -> Diagnosis:
-        head = await self._ask(Action.READ, lambda s: self._bucket.get("head", timeout_s=s, length=1), 404)
+    async def _read(self, is_unlisted: bool) -> AsyncIterator[Diagnosis]:
+        absent = (404, 403) if is_unlisted else (404,)  # S3 denies a missing key to those who may list only a prefix
+        head = await self._ask(Action.READ, lambda s: self._bucket.get("head", timeout_s=s, length=1), *absent)
         if not isinstance(head, Unknown):
-            return Diagnosis("read", Severity.OK, "The store's `head` can be read.")
-        if head.hint is Hint.MISSING:
-            return Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", _NO_HEAD)
-        return _missing_permission("read", "s3:GetObject", head)
+            yield Diagnosis("read", Severity.OK, "The store's `head` can be read.")
+            said = await self._ask(Action.READ, lambda s: self._bucket.headers_of("head", timeout_s=s))
+            if not isinstance(said, Unknown) and _is_billed_by_kms(said):
+                summary = "`head` is encrypted by KMS with no Bucket Key, so every poll can be a billed request to KMS."
+                yield Diagnosis("charges", Severity.WARNING, summary, "Turn on S3 Bucket Keys for the bucket.")
+        elif head.hint is Hint.MISSING or (is_unlisted and _is_forbidden(head)):
+            yield Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", _NO_HEAD)
+        else:
+            yield _missing_permission("read", "s3:GetObject", head)
 
-    async def _write(self) -> AsyncIterator[Diagnosis]:
-        key = f"probe/{self._env.random.getrandbits(96):024x}"
+    async def _write(self, is_new: bool) -> AsyncIterator[Diagnosis]:
+        traits, key = self._bucket.traits, f"probe/{self._env.random.getrandbits(96):024x}"
+        stored = await self._ask(Action.PROBE, traits.get)
+        if isinstance(stored, Unknown):
+            yield _missing_permission("write", "s3:GetObject and s3:ListBucket", stored)
+            return
         put = partial(self._bucket.put, key, b"doctor", replaces=CREATE)
-        written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
-        if isinstance(written, Unknown) and _is_forbidden(written):
+        for tried in dict.fromkeys([stored, *(Traits(sse, None, stored.bare_etags) for sse in SSE_KINDS)]):
+            traits.choose(tried)
+            written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
+            if not (isinstance(written, Unknown) and _is_forbidden(written)):
+                break
+        else:
             summary = "The credentials may not write, so a checkout that uses them is read-only."
-            yield Diagnosis("write", Severity.OK, summary, f"Writing needs s3:PutObject. {_SEE_POLICIES}")
+            advice = f"Writing needs s3:PutObject, and any KMS key that the bucket's policy names. {_SEE_POLICIES}"
+            yield Diagnosis("write", Severity.OK, summary, advice)
             return
         deleted = await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
         if isinstance(written, Unknown) and written.status not in _WRITE_WAS_ALLOWED:
             yield _missing_permission("write", "s3:PutObject", written)
             return
+        if tried != stored:
+            advice = f"Give `bucketlog init` the option --sse {tried.sse}." if is_new else self._storing(tried)
+            yield Diagnosis("encryption", Severity.ERROR, f"The bucket demands {tried.sse} on each write.", advice)
         if isinstance(deleted, Unknown):
             yield _missing_permission("delete", "s3:DeleteObject", deleted)
         else:
             yield Diagnosis("write", Severity.OK, "The credentials may write and delete.")
+        yield await self._conditions(is_new)
+
+    async def _conditions(self, is_new: bool) -> Diagnosis:
+        before = self._bucket.traits.known
         try:
-            await require_conditional_writes(self._bucket, self._env, self._deadline.left_s())
+            await require_conditional_writes(self._bucket, self._env, self._deadline.left_s(), keep=False)
         except JoinRefused as error:
-            yield Diagnosis("conditions", Severity.ERROR, str(error), "Do not write to this store.")
+            return Diagnosis("conditions", Severity.ERROR, str(error), "Do not write to this store.")
         except Unavailable as error:
-            yield Diagnosis("conditions", Severity.ERROR, str(error), "Try again with a longer --timeout.")
-        else:
-            yield Diagnosis("conditions", Severity.OK, "The server enforces conditional writes, even in a race.")
+            return Diagnosis("conditions", Severity.ERROR, error.problem, "Try again with a longer --timeout.")
+        if (learnt := self._bucket.traits.known) != before and not is_new:
+            summary = "The server matches only ETags without quotes, and the store does not say so."
+            return Diagnosis("conditions", Severity.ERROR, summary, f"{self._storing(learnt)} Then join again.")
+        return Diagnosis("conditions", Severity.OK, "The server enforces conditional writes, even in a race.")
+
+    def _storing(self, traits: Traits | None) -> str:
+        return f"Upload {json.encode(traits).decode()} as {self._bucket.url}/{TRAITS}, as docs/storage.md shows."
 
     async def _versioning(self) -> Diagnosis:
         advice = f"Give {self._bucket.url} a lifecycle rule that expires noncurrent versions; docs/storage.md has one."
@@ -198,6 +228,11 @@ def _clock(ahead_s: float) -> Diagnosis:
     return Diagnosis("clock", Severity.WARNING, summary, advice)
 
 
+def _is_billed_by_kms(headers: Mapping[bytes, bytes]) -> bool:
+    sse, bucket_key = (headers.get(f"{SSE_HEADER}{suffix}".encode(), b"") for suffix in ("", "-bucket-key-enabled"))
+    return sse.startswith(KMS.encode()) and bucket_key != b"true"
+
+
 def _is_forbidden(failure: Unknown) -> bool:
     return failure.code == "AccessDenied"
 
@@ -211,6 +246,8 @@ def _missing_permission(check: str, action: str, failure: Unknown) -> Diagnosis:
 
 def _explain(failure: Unknown) -> Diagnosis:
     check, meaning, advice = _CAUSES.get(failure.code, _UNKNOWN_CAUSE)
-    if failure.hint is Hint.THROTTLED:
+    if failure.status == 407:
+        meaning, advice = "The proxy wants a login", "Put it in HTTP_PROXY, as http://user:password@host:port."
+    elif failure.hint is Hint.THROTTLED:
         meaning, advice = "The server is throttling requests or is down", "Wait, and try again."
     return Diagnosis(check, Severity.ERROR, f"{meaning}: {failure.detail}", advice)

@@ -7,11 +7,16 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.replies import REPLICATED
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
+from bucketlog.tasks import run_all
 
 T = TypeVar("T")
 
@@ -20,12 +25,15 @@ RACES = 3  # of each kind
 _CLEANUP_TIMEOUT_S = 3.0
 
 
-async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float) -> None:
-    """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time."""
+async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> None:
+    """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time.
+
+    With `keep`, the traits under which it passed are stored for every writer to follow.
+    """
     probe = _Probe(bucket, env, timeout_s)
     clean_up_s = min(timeout_s, _CLEANUP_TIMEOUT_S)
     try:
-        await probe.run()
+        await probe.run(keep)
         clean_up_s = _CLEANUP_TIMEOUT_S
     except asyncio.CancelledError:
         clean_up_s = 0.5
@@ -41,18 +49,21 @@ class _Probe:
         self._deadline = Deadline(env, timeout_s)
         self._folder = f"probe/{env.random.getrandbits(96):024x}"
         self._keys = [f"{self._folder}/{number}" for number in range(RACES)]
+        self._traits = bucket.traits if isinstance(bucket, S3Bucket) else None
         self._bodies_made = 0
         self._may_have_written = False
 
-    async def run(self) -> None:
-        key = self._keys[0]
+    async def run(self, keep: bool) -> None:
+        await run_all(map(self._test, self._keys))  # at once, since some servers take seconds over each race
+        if keep and self._traits:
+            await self._settle(Action.PROBE, self._traits.publish)
+
+    async def _test(self, key: str) -> None:
         first = await self._race(key, None)
         await self._expect_refusal(key, CREATE, "ignores If-None-Match: it overwrote an object that already existed")
         second = await self._race(key, first)
         await self._expect_refusal(key, first.etag, "ignores If-Match: it accepted a write with an outdated ETag")
         await self._check_reads(key, first, second)
-        for other in self._keys[1:]:
-            await self._race(other, await self._race(other, None))
 
     async def clean_up(self, timeout_s: float) -> None:
         if self._may_have_written:
@@ -65,10 +76,13 @@ class _Probe:
         condition = "If-None-Match" if current is None else "If-Match"
         sent: list[bytes] = []
         winners: list[bytes] = []
+        racers = RACERS
 
         async def attempt(wait_s: float) -> Fetched | Unknown:
-            bodies = [self._new_body() for _ in range(RACERS)]
+            nonlocal racers
+            bodies = [self._new_body() for _ in range(racers)]
             sent.extend(bodies)
+            traits = self._traits.known if self._traits else None
             answers = await asyncio.gather(*(self._put(key, body, replaces, wait_s) for body in bodies))
             winners.extend(body for body, answer in zip(bodies, answers, strict=True) if isinstance(answer, Stored))
             if len(winners) > 1:
@@ -76,6 +90,8 @@ class _Probe:
             failures = [answer for answer in answers if isinstance(answer, Unknown)]
             if not winners and not any(failure.hint is Hint.RACED for failure in failures):
                 return failures[0]
+            if sum(failure.status == 409 for failure in failures) == racers:
+                racers = 1  # a server that refuses all who overlap has passed this race, but one must now get through
             found = await self._client.ask(
                 Action.READ,
                 lambda wait_s: self._read(key, sent, current, wait_s),
@@ -86,9 +102,17 @@ class _Probe:
                 return found
             if winners and found.body != winners[0]:
                 raise self._unsafe(f"lost a write that it had confirmed under {condition}")
+            if found == current and sum(failure.status == 412 for failure in failures) == len(bodies):
+                self._unquote_etags(traits)
             return found if found.body in sent else failures[0]
 
         return await self._settle(Action.WRITE, attempt)
+
+    def _unquote_etags(self, tried: Traits | None) -> None:
+        """A true condition was refused. Its other spelling must pass this race, and every test that follows."""
+        if not self._traits or not tried or tried.bare_etags:
+            raise self._unsafe("refuses a write whose If-Match is true, or serves outdated reads")
+        self._traits.known = replace(tried, bare_etags=True)
 
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
@@ -145,7 +169,7 @@ class _Probe:
         if isinstance(answer, Unknown):
             raise Unavailable(
                 f"Could not check that {self._bucket.url} enforces conditional writes: {answer.detail}. "
-                "Check the AWS settings and permissions, then try again."
+                f"Check the AWS settings and permissions, or run `bucketlog doctor {self._bucket.url}`."
             )
         return answer
 

@@ -36,7 +36,8 @@ _JUDGED_KEYS: Final = "head", "probe/"  # every commit needs the first; others k
 def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | None) -> Fetched | NotModified | Unknown:
     etag = _etag(reply)
     if reply.status == 304:
-        if unless_etag is None or etag != unless_etag:
+        is_untagged = b"etag" not in reply.headers and b"x-amz-request-id" in reply.headers  # as Ceph's are
+        if unless_etag is None or not (etag == unless_etag or is_untagged):
             return _not_s3(reply, "it is not about the version that was asked for")
         return NotModified()
     if etag is None:

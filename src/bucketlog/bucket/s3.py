@@ -20,6 +20,7 @@ from bucketlog.bucket.interface import CREATE, WHATEVER, Deleted, Fetched, Hint,
 from bucketlog.bucket.settings import Endpoint, Settings, endpoint_variable, is_region, parse_location, proxy_for
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
+from bucketlog.bucket.traits import TraitSource
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
 
@@ -55,6 +56,7 @@ class S3Bucket:
         self._resolver = Resolver(self.location.bucket, self._environ, env, self._signing_time)
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
+        self.traits = TraitSource(self, env)
 
     @property
     def settings(self) -> Settings | None:
@@ -66,6 +68,7 @@ class S3Bucket:
         twin = S3Bucket(self.url, self._env, self._environ)
         twin._clock = copy.copy(self._clock)
         twin._resolver, twin._detour = self._resolver.twin(twin._signing_time), self._detour
+        twin.traits.known = self.traits.known
         return twin
 
     async def get(
@@ -88,8 +91,13 @@ class S3Bucket:
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
         if replaces not in (CREATE, WHATEVER) and not replies.ETAG.fullmatch(replaces):
             return Unknown(Hint.UNSENT, f"{replaces!r} is not an ETag")  # a server might skip such a condition
-        headers = {} if replaces == WHATEVER else {"if-none-match" if replaces == CREATE else "if-match": replaces}
-        return await self._request("PUT", key, {}, headers, body, timeout_s, replies.read_put)
+        traits = await self.traits.get(timeout_s)
+        if isinstance(traits, Unknown):
+            return traits
+        answer = await self._request("PUT", key, {}, traits.put_headers(replaces), body, timeout_s, replies.read_put)
+        if isinstance(answer, Unknown) and answer.code == "AccessDenied":
+            self.traits.doubt()
+        return answer
 
     async def delete(self, keys: Sequence[str], *, timeout_s: float) -> Deleted | Unknown:
         if len(keys) > MAX_DELETE_KEYS or not all(map(self._is_key, keys)):
@@ -100,6 +108,10 @@ class S3Bucket:
         objects = "".join(f"<Object><Key>{key}</Key></Object>" for key in escaped)
         body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
         return await self._request("POST", None, {"delete": ""}, {}, body, timeout_s, replies.read_batch_delete)
+
+    async def headers_of(self, key: str, *, timeout_s: float) -> Mapping[bytes, bytes] | Unknown:
+        """What the server says of an object."""
+        return await self._request("GET", key, {}, {"range": "bytes=0-0"}, b"", timeout_s, lambda reply: reply.headers)
 
     async def configuration(self, name: str, root_tag: str, *, timeout_s: float) -> "Element | Unknown":
         """One of the bucket's own settings, such as `versioning`."""

@@ -8,6 +8,7 @@ from pathlib import Path
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
@@ -101,6 +102,8 @@ async def _join(
         position = await checkout.sync()
         if read_membership(folder) != joined:
             write_membership(folder, joined, env.random.randbytes(4).hex())
+        if isinstance(client.bucket, S3Bucket):
+            client.bucket.traits.note_in(folder)
         return position
     finally:
         await checkout.close()

@@ -26,7 +26,21 @@ PAGE_SHARES: Final = {"short_page": 0.5, "empty_page": 0.0}
 LOST_REPLIES: Final = ("lost_reply", "applied_500", "hang_reply")
 BODY_FAULTS: Final = ("cut_body", "drip_body", "corrupt_body")
 DELAYS: Final = ("latency", "hold", "hold_reply", "late_write")
-KINDS: Final = (*REFUSALS, *LOST_REPLIES, *DELAYS, *BODY_FAULTS, *PAGE_SHARES, *IGNORED_HEADERS, "denied_if_missing")
+DEMANDED_HEADERS: Final = {
+    "require_sse": (("x-amz-server-side-encryption",), "AccessDenied"),
+    "require_checksum": (("content-md5", "x-amz-sdk-checksum-algorithm"), "InvalidRequest"),
+}
+# What real servers have shown.
+TRAITS: Final = (
+    *DEMANDED_HEADERS,
+    "denied_if_missing",
+    "bare_if_match",
+    "untagged_304",
+    "match_missing",
+    "overlap",
+    "stall_key",
+)
+KINDS: Final = (*REFUSALS, *LOST_REPLIES, *DELAYS, *BODY_FAULTS, *PAGE_SHARES, *IGNORED_HEADERS, *TRAITS)
 
 
 def key_in_bucket(key_or_url: str) -> str:
@@ -55,7 +69,7 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True,
             raise ValueError(f"a probability is between 0 and 1, not {self.probability}")
         if not all(0 <= number < 1e12 for number in (self.count or 0, self.skip, self.seconds, self.per_second)):
             raise ValueError("count, skip, seconds and per_second must be finite and not negative")
-        if self.kind in ("latency", "late_write") and not self.seconds:
+        if self.kind in ("latency", "late_write", "overlap", "stall_key") and not self.seconds:
             raise ValueError(f"{self.kind} needs `seconds`")
         if self.kind in ("rate_limit", "drip_body") and not self.per_second:
             raise ValueError(f"{self.kind} needs `per_second`")

@@ -18,11 +18,17 @@ _STATUS_TIMEOUT_S = 5.0  # someone who asks is often asking because the bucket i
 _URL = Option("URL", "s3://bucket/prefix")
 
 
-@takes(_URL)
+@takes(
+    _URL,
+    Option("--sse KIND", "the encryption that every writer asks the bucket for: AES256 or aws:kms"),
+    Option("--sse-kms-key-id ID", "with aws:kms, the key's id, alias or ARN"),
+)
 async def init(session: Session) -> None:
     args = session.args
     workspace = _writable(args.directory)  # checked first, or a store would be created with no checkout
-    position = await init_async(args.url, workspace, timeout=session.timeout_s)
+    position = await init_async(
+        args.url, workspace, sse=args.sse, sse_kms_key_id=args.sse_kms_key_id, timeout=session.timeout_s
+    )
     session.console.done(
         position,
         f"Created {args.url}, with a checkout in {workspace}.",

@@ -1,16 +1,20 @@
 """`doctor`."""
 
+from pathlib import Path
+
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
 from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
 from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, file_system_of
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
 from bucketlog.jobs.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
+
+_SHARED_FILE_SYSTEMS = "virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"
 
 
 @takes(Option("[URL]", "s3://bucket/prefix; this checkout's store unless given"))
@@ -19,6 +23,7 @@ async def doctor(session: Session) -> int:
     findings = await diagnose(url, Environment(), session.timeout_s)
     if not session.args.url and not _has_errors(findings):
         findings += await _examine_checkout(session)
+    findings += _examine_disk(Path(session.args.directory) if session.args.url else find_folder(session.args.directory))
     lines = []
     for finding in findings:
         lines.append(f"{finding.severity:<8} {finding.check:<12} {finding.summary}")
@@ -36,6 +41,14 @@ def _own_url(directory: str) -> str:
     if membership is None:
         raise NotRestored(NOT_RESTORED)
     return membership.url
+
+
+def _examine_disk(folder: Path) -> list[Diagnosis]:
+    if (kind := file_system_of(folder)) not in _SHARED_FILE_SYSTEMS:
+        return []
+    summary = f"{folder} is on {kind}, where SQLite's write-ahead log is reported to become corrupt."
+    advice = "Keep the checkout on a local disk. In a dev container, mount a volume at .bucketlog."
+    return [Diagnosis("disk", Severity.WARNING, summary, advice)]
 
 
 async def _examine_checkout(session: Session) -> list[Diagnosis]:

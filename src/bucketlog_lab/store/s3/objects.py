@@ -11,7 +11,14 @@ from bucketlog_lab.store.s3.messages import FileSlice, Reply, Request, http_date
 from bucketlog_lab.store.s3.parsing import parse_xml
 
 RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
-KEPT_HEADERS = ("content-type", "cache-control", "content-disposition", "content-language", "x-amz-meta-")
+KEPT_HEADERS = (
+    "content-type",
+    "cache-control",
+    "content-disposition",
+    "content-language",
+    "x-amz-meta-",
+    "x-amz-server-side-encryption",
+)
 
 
 async def get_object(objects: Objects, request: Request) -> Reply:

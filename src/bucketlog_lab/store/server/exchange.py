@@ -6,7 +6,15 @@ from collections.abc import Container
 from typing import Final
 
 from bucketlog_lab.store.disk.objects import Objects
-from bucketlog_lab.store.faults import BODY_FAULTS, ERROR_CODES, IGNORED_HEADERS, LOST_REPLIES, PAGE_SHARES, REFUSALS
+from bucketlog_lab.store.faults import (
+    BODY_FAULTS,
+    DEMANDED_HEADERS,
+    ERROR_CODES,
+    IGNORED_HEADERS,
+    LOST_REPLIES,
+    PAGE_SHARES,
+    REFUSALS,
+)
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.parsing import name_deleted_keys
@@ -102,8 +110,12 @@ class Exchange:
             await self._take_effect()
             return None
 
+        if code := self._unmet_demand() or await self._meet_rivals():
+            return S3Error(code).reply()
         self._weaken_request()
         reply = await self._take_effect()
+        if reply.status == 304 and self._strike(("untagged_304",)):
+            reply = Reply(304)
         if hold := self._strike(("hold_reply",)):
             await hold.hold()
         if lost := self._strike(LOST_REPLIES):
@@ -113,8 +125,36 @@ class Exchange:
             return S3Error("AccessDenied").reply()
         return reply
 
+    def _unmet_demand(self) -> str | None:
+        """The code of the error, if the PUT is not worded as this server wants."""
+        if self._request.kind != "PUT":
+            return None
+        headers = self._request.headers
+        for kind, (names, code) in DEMANDED_HEADERS.items():
+            if not any(name in headers for name in names) and self._strike((kind,)):
+                return code
+        return "PreconditionFailed" if '"' in headers.get("if-match", "") and self._strike(("bare_if_match",)) else None
+
+    async def _meet_rivals(self) -> str | None:
+        """The code of the error, if the request's key is busy in this worker."""
+        request = self._request
+        for armed in self._faults:
+            while armed.fault.kind == "stall_key" and request.key in armed.occupied:
+                await asyncio.sleep(0.01)
+        if request.kind != "PUT" or not (armed_now := self._strike(("overlap", "stall_key"))):
+            return None
+        rivals = armed_now.occupied.setdefault(request.key, [])
+        rivals.append(request)
+        await asyncio.sleep(armed_now.fault.seconds)
+        if rivals[-1] is request:
+            del armed_now.occupied[request.key]
+        return "ConditionalRequestConflict" if len(rivals) > 1 else None
+
     def _weaken_request(self) -> None:
         request = self._request
+        is_swap = request.kind == "PUT" and "if-match" in request.headers
+        if is_swap and not self._objects.find(request.bucket, request.key) and self._strike(("match_missing",)):
+            del request.headers["if-match"]
         for kind, header in IGNORED_HEADERS.items():
             if header in request.headers and self._strike((kind,)):
                 del request.headers[header]

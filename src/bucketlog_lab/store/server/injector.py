@@ -31,6 +31,7 @@ class Armed:
         self.seed = seed
         self.in_force = True
         self.holding: list[asyncio.Future[None]] = []
+        self.occupied: dict[str, list[Request]] = {}  # by key: the PUTs that this fault is holding up
         self._methods = fault.methods()
         self._prefix = key_in_bucket(fault.prefix)
 

@@ -1,0 +1,131 @@
+"""How every writer must word its PUTs at one place: the encryption that was chosen, and what the probe learnt.
+
+They are an object of their own, since a 0.1.0 writer would drop a new field of `head`. A checkout notes them when it
+joins, so its writes spend no request on them.
+"""
+
+import math
+import re
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.environment import Environment
+from bucketlog.errors import InvalidInput, JoinRefused
+
+TRAITS: Final = "traits"  # the object's key, and the name of a checkout's note
+KMS: Final = "aws:kms"
+SSE_KINDS: Final = "AES256", KMS
+SSE_HEADER: Final = "x-amz-server-side-encryption"
+_REREAD_GAP_S = 60.0
+
+
+class Traits(Struct, frozen=True, omit_defaults=True):
+    sse: str | None = None
+    sse_kms_key_id: str | None = None
+    bare_etags: bool = False  # the server matches `If-Match` only without its quotes
+
+    def __post_init__(self) -> None:
+        if self.sse not in (None, *SSE_KINDS):
+            raise InvalidInput(f"The encryption must be AES256 or aws:kms, not {str(self.sse)[:40]!r}.")
+        if (key := self.sse_kms_key_id) is not None:
+            if self.sse != KMS:
+                raise InvalidInput("A KMS key needs the encryption aws:kms. Add --sse aws:kms, or sse='aws:kms'.")
+            if not isinstance(key, str) or not re.fullmatch(r"[\w:/.-]{1,2048}", key, re.ASCII):
+                raise InvalidInput("The KMS key must be given by its id, alias or ARN.")
+
+    def put_headers(self, replaces: str) -> dict[str, str]:
+        headers = {SSE_HEADER: self.sse} if self.sse else {}
+        if self.sse == KMS:  # or every poll would be a billed request to KMS
+            headers[f"{SSE_HEADER}-bucket-key-enabled"] = "true"
+        if self.sse_kms_key_id:
+            headers[f"{SSE_HEADER}-aws-kms-key-id"] = self.sse_kms_key_id
+        if replaces == CREATE:
+            headers["if-none-match"] = "*"
+        elif replaces != WHATEVER:
+            headers["if-match"] = replaces.strip('"') if self.bare_etags else replaces
+        return headers
+
+
+class TraitSource:
+    """Knows a place's traits, or reads them before the first PUT. It never forgets them for want of an answer."""
+
+    def __init__(self, bucket: Bucket, env: Environment) -> None:
+        self._bucket = bucket
+        self._env = env
+        self.known: Traits | None = None
+        self.origin: TraitSource | None = None  # whose traits a new copy of a store takes, if it has none of its own
+        self._is_chosen = self._is_doubted = False
+        self._read_at = -math.inf
+        self._note: Path | None = None
+
+    def choose(self, traits: Traits) -> None:
+        self.known, self._is_chosen = traits, True
+
+    def recall(self, folder: Path) -> None:
+        """Go by a checkout's note, and keep it up to date."""
+        self._note = folder / TRAITS
+        with suppress(OSError, msgspec.DecodeError):
+            url, traits = msgspec.json.decode(self._note.read_bytes(), type=tuple[str, Traits])
+            self.known = traits if url == self._bucket.url else None
+
+    def note_in(self, folder: Path) -> None:
+        """If they are not known, the note says nothing, and the checkout's next write reads them."""
+        with suppress(OSError):
+            (folder / TRAITS).write_bytes(msgspec.json.encode((self._bucket.url, self.known)))
+
+    def doubt(self) -> None:
+        """A PUT was denied. The bucket may have a new policy, and the store new traits to meet it."""
+        self._is_doubted = not self._is_chosen and self._env.now() - self._read_at > _REREAD_GAP_S
+
+    async def get(self, timeout_s: float) -> Traits | Unknown:
+        if self.known is not None and not self._is_doubted:
+            return self.known
+        found = await self._read(timeout_s)
+        if found is None and self.known is None and self.origin is not None:
+            found = await self.origin.get(timeout_s)
+        if isinstance(found, Unknown):
+            return self.known or replace(found, hint=found.hint if found.hint is Hint.DENIED else Hint.UNSENT)
+        self.known, self._is_doubted, self._read_at = found or self.known or Traits(), False, self._env.now()
+        if self._note is not None:
+            self.note_in(self._note.parent)
+        return self.known
+
+    async def publish(self, timeout_s: float) -> Stored | Unknown | None:
+        """Store them, unless they are the usual ones. An encryption that is already stored is never changed."""
+        if (wanted := self.known) is None or wanted == Traits():
+            return None
+        stored = await self._read(timeout_s)
+        if isinstance(stored, Unknown):
+            return stored
+        if stored is not None:
+            if self._is_chosen and replace(stored, bare_etags=wanted.bare_etags) != wanted:
+                raise JoinRefused(f"{self._bucket.url}/{TRAITS} asks for another encryption. Match it, or delete it.")
+            wanted = self.known = replace(stored, bare_etags=wanted.bare_etags or stored.bare_etags)
+        if wanted == stored:
+            return None
+        replaces = CREATE if stored is None else WHATEVER
+        return await self._bucket.put(TRAITS, msgspec.json.encode(wanted), replaces=replaces, timeout_s=timeout_s)
+
+    async def _read(self, timeout_s: float) -> Traits | Unknown | None:
+        """People may edit the object, so it has no checksum. Two answers must agree instead, even on absence."""
+        first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
+        if isinstance(first, Unknown):
+            if first.hint is not Hint.MISSING and first.code != "AccessDenied":  # S3 may hide a missing key
+                return first
+            page = await self._bucket.list(TRAITS, timeout_s=timeout_s)
+            if isinstance(page, Unknown):
+                return page
+            return first if page.next_token or any(entry.key == TRAITS for entry in page.entries) else None
+        second = await self._bucket.get(TRAITS, timeout_s=timeout_s)
+        if not isinstance(second, Fetched) or second != first:
+            return second if isinstance(second, Unknown) else Unknown(Hint.FAILED, f"two reads of {TRAITS} differ")
+        try:
+            return msgspec.json.decode(second.body, type=Traits)
+        except msgspec.DecodeError as error:
+            return Unknown(Hint.DENIED, f"{self._bucket.url}/{TRAITS} is not valid ({error})", code="BadSettings")

@@ -1,0 +1,192 @@
+"""Whole stores on servers and under policies that want their PUTs worded in some way."""
+
+import asyncio
+import json
+import subprocess
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from minio_server import s3_client
+
+import bucketlog
+from bucketlog import errors
+from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.interface import CREATE, Hint, Stored
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.environment import Environment
+from bucketlog_lab.store import Fault
+
+KEY = "arn:aws:kms:us-east-1:123456789012:key/1234"
+
+
+@pytest.fixture
+def folders(tmp_path):
+    def new():
+        (folder := tmp_path / uuid.uuid4().hex).mkdir()
+        return folder
+
+    return new
+
+
+def checkouts(url, folders, count, **options):
+    bucketlog.init(url, first := folders(), **options)
+    others = [folders() for _ in range(count - 1)]
+    for folder in others:
+        bucketlog.join(url, folder)
+    return [first, *others]
+
+
+def race(paths, commits):
+    """Each checkout counts under a lease and without one. No count may be lost or repeated."""
+
+    def count(path):
+        with bucketlog.open(path, 0, timeout=120) as db:
+            for _ in range(commits):
+                db.commit(add={"total": 1})
+            with db.lease("turn", wait=None):
+                db.put("turns", (db.get("turns").value or 0) + 1)
+
+    with ThreadPoolExecutor(len(paths)) as pool:
+        list(pool.map(count, paths))
+    with bucketlog.open(paths[0], 0) as db:
+        assert (db.get("total").value, db.get("turns").value) == (commits * len(paths), len(paths))
+        db.snapshot()
+
+
+def problems(url):
+    findings = asyncio.run(diagnose(url, Environment(), 60))
+    return {f"{it.severity} {it.check}": f"{it.summary} {it.advice}" for it in findings if it.severity != Severity.OK}
+
+
+@pytest.mark.parametrize("name", ["ceph", "seaweedfs"])
+def test_a_real_server_keeps_every_racing_commit(request, monkeypatch, folders, name):
+    server = request.getfixturevalue(name)
+    for variable, value in server.environ().items():
+        monkeypatch.setenv(variable, value)
+    race(checkouts(url := server.url(uuid.uuid4().hex), folders, 8), 20)
+    bucketlog.join(url, late := folders())
+    with bucketlog.open(late) as db:
+        assert db.get("total").value == 160
+    assert problems(url) == {}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [Fault("bare_if_match"), Fault("untagged_304")],
+        [Fault("overlap", seconds=0.02)],
+        [Fault("require_checksum")],
+        [Fault("match_missing")],
+        [Fault("denied_if_missing")],
+    ],
+    ids=lambda faults: faults[0].kind,
+)
+def test_a_store_works_under_a_trait(store, url, folders, faults):
+    store.set_faults(faults)
+    race(checkouts(url, folders, 4), 10)
+    assert problems(url) == {}
+
+
+def test_a_stalled_upload_of_head_only_delays(store, url, folders):
+    paths = checkouts(url, folders, 3)
+    store.set_faults([Fault("stall_key", prefix=f"{url}/head", seconds=6, count=1)])
+    race(paths, 5)
+    assert store.fired() == [1]
+
+
+def test_a_server_that_ignores_unquoted_etags_is_refused(store, url, folders):
+    store.set_faults([Fault("bare_if_match"), Fault("ignore_if_match")])
+    with pytest.raises(errors.JoinRefused, match="If-Match"):
+        bucketlog.init(url, folders())
+    assert store.list(f"{url}/") == []
+
+
+def test_every_writer_asks_for_the_encryption_chosen_at_init(store, url, folders):
+    store.set_faults([Fault("require_sse")])
+    first = folders()
+    command = [sys.executable, "-m", "bucketlog", "init", url, "--sse", "aws:kms", "--sse-kms-key-id", KEY]
+    subprocess.run(command, cwd=first, check=True, capture_output=True)
+    for folder in (joined := folders()), (upgraded := folders()):
+        bucketlog.join(url, folder)
+    (upgraded / ".bucketlog/traits").unlink()  # 0.1.0 makes no note
+    race([first, joined, upgraded], 5)
+    assert store.fired() == [0]
+    client, bucket = s3_client(store.environ()), url.split("/")[2]
+    for key in store.list(f"{url}/"):
+        said = client.head_object(Bucket=bucket, Key=key.split("/", 3)[3])
+        assert (said["ServerSideEncryption"], said["SSEKMSKeyId"], said["BucketKeyEnabled"]) == ("aws:kms", KEY, True)
+    assert problems(url) == {}
+
+
+@pytest.mark.parametrize("sse", [None, "AES256"])
+def test_a_joined_checkout_spends_no_request_on_traits(store, url, folders, sse):
+    paths = checkouts(url, folders, 2, sse=sse)
+    store.set_faults([Fault("latency", prefix=f"{url}/traits", seconds=0.001)])
+    race(paths, 1)
+    assert store.fired() == [0]
+
+
+@pytest.mark.parametrize("fault", ["missing", "denied", "corrupt_body", "html_200", "internal"])
+async def test_no_put_is_sent_on_a_failed_read_of_the_traits(store, url, fault):
+    store.write(f"{url}/traits", b'{"sse": "AES256"}')
+    store.set_faults([Fault(fault, method="GET", count=1), Fault("require_sse")])
+    bucket = S3Bucket(url, Environment())
+    assert (await bucket.put("k", b"", replaces=CREATE, timeout_s=30)).hint in (Hint.UNSENT, Hint.DENIED)
+    assert isinstance(await bucket.put("k", b"", replaces=CREATE, timeout_s=30), Stored)
+    assert store.fired() == [1, 0]
+    await bucket.close()
+
+
+def test_doctor_says_how_to_meet_a_new_policy_and_checkouts_then_do(store, url, folders):
+    paths = checkouts(url, folders, 2)
+    store.set_faults([Fault("require_sse")])
+    assert "--sse AES256" in problems(f"{url}/new")["error encryption"]
+    advice = problems(url)["error encryption"]
+    store.write(f"{url}/traits", advice[advice.index("{") : advice.index("}") + 1].encode())
+    race(paths, 2)
+    assert problems(url) == {}
+
+
+def test_doctor_notices_a_store_that_was_copied_to_a_server_with_other_traits(store, url, folders):
+    checkouts(url, folders, 1)
+    store.set_faults([Fault("bare_if_match")])
+    assert '{"bare_etags":true}' in problems(url)["error conditions"]
+
+
+@pytest.mark.parametrize(
+    "options", [{"sse": "rot13"}, {"sse_kms_key_id": KEY}, {"sse": "aws:kms", "sse_kms_key_id": "k\r\nx-amz-acl: a"}]
+)
+def test_a_bad_encryption_is_refused_before_any_request(store, url, folders, options):
+    with pytest.raises(errors.InvalidInput):
+        bucketlog.init(url, folders(), **options)
+    assert store.stats().requests() == 0
+
+
+def test_init_changes_no_encryption_that_is_stored(store, url, folders):
+    store.write(f"{url}/traits", b'{"sse": "aws:kms"}')
+    with pytest.raises(errors.JoinRefused, match="another encryption"):
+        bucketlog.init(url, folders(), sse="AES256")
+    assert json.loads(store.read(f"{url}/traits")) == {"sse": "aws:kms"}
+
+
+def test_a_missing_key_that_is_denied_is_no_error_on_a_new_prefix(store, url):
+    store.set_faults([Fault("denied_if_missing")])
+    assert list(problems(url)) == ["warning read"]
+
+
+def test_doctor_warns_of_kms_without_a_bucket_key(store, url):
+    _, _, bucket, prefix = url.split("/", 3)
+    s3_client(store.environ()).put_object(
+        Bucket=bucket, Key=f"{prefix}/head", Body=b"x", ServerSideEncryption="aws:kms"
+    )
+    assert "Bucket Key" in problems(url)["warning charges"]
+
+
+def test_a_bucket_with_object_lock(minio, folders):
+    client, bucket = s3_client(minio.environ()), f"locked-{uuid.uuid4().hex}"
+    client.create_bucket(Bucket=bucket, ObjectLockEnabledForBucket=True)
+    rule = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}}
+    client.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=rule)
+    race(checkouts(f"s3://{bucket}/log", folders, 2), 3)

@@ -1,0 +1,31 @@
+"""What is particular to a machine."""
+
+import subprocess
+import sys
+
+import pytest
+
+import bucketlog
+from bucketlog import environment
+from bucketlog.cli.commands.doctor import _examine_disk
+
+
+def test_a_program_that_starts_with_a_macs_limit_may_open_more_files(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    script = """
+import bucketlog, os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+with bucketlog.open() as db:
+    held = [os.dup(1) for _ in range(600)]
+    print(db.put("k", 1).commit)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path) == b"1\n"
+
+
+@pytest.mark.parametrize(("folder", "kind"), [("my é/a/.bucketlog", "virtiofs"), ("my é/volume/x", None), ("my", None)])
+def test_doctor_warns_of_a_folder_that_a_host_shares(tmp_path, monkeypatch, folder, kind):
+    shared = f"{tmp_path}/my\\040é"
+    mounts = f"/dev/a / ext4 rw 0 0\nhost {shared} virtiofs rw 0 0\n/dev/b {shared}/volume xfs rw 0 0\n"
+    (tmp_path / "mounts").write_text(mounts, encoding="utf-8")
+    monkeypatch.setattr(environment, "_MOUNTS", tmp_path / "mounts")
+    assert ["virtiofs" in finding.summary for finding in _examine_disk(tmp_path / folder)] == ([True] if kind else [])
