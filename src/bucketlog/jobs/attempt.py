@@ -74,7 +74,7 @@ class LiveAttempt:
         self.phase = Phase.CLAIMING
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
         self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
-        self._is_in_line = False
+        self._is_in_line = in_backlog and entry.stored.name in runner.brief_names
         self._is_brief = True
         self._find_next: NextFinder | None = None
         self._definition = job = runner.definitions[entry.stored.name]
@@ -96,16 +96,13 @@ class LiveAttempt:
     async def claim(self, after: tuple[HeldLease, Request] | None = None) -> None:
         """Raises `Conflict` if another has the job. `after` is the slot's last lease, and the completion to carry."""
         offer = self._offer
-        writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts, *([] if after else [self.slot])]))
+        writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts]) | self._place_in_line(self._is_in_line))
         request = Request(writes, expect=[(offer.job, offer.version)], message=f"start job {self.id}")
         try:
             if after is None:
                 await self._unless_stopped(self._custody.take(request))
             elif {offer.job, keys.job_key(self.id)}.isdisjoint(after[1].writes.keys):
-                kept = dict(zip(after[1].writes.keys, after[1].writes.values, strict=True))
-                kept.pop(self.slot, None)
-                completion = replace(after[1], writes=ledger.writes_of(kept))
-                await self._custody.take(closing(after[0].grant, ledger.joined(completion, request)), [after[0]])
+                await self._custody.take(closing(after[0].grant, ledger.joined(after[1], request)), [after[0]])
             else:
                 raise Conflict(f"The completion itself changes the job {self.id!r}.")
         except BaseException:
@@ -343,7 +340,7 @@ class LiveAttempt:
     async def _release(self, lease: HeldLease, completion: Request) -> None:
         """One try carries the next claim. Whatever becomes of that, the completion's preconditions let it land once."""
         find_next, self._find_next = self._find_next, None
-        if find_next and self._frees_slot():
+        if find_next and self._is_in_line and self._frees_slot():
             with suppress(Error):
                 async with lease.being_closed():
                     successor = await find_next(self.slot)

@@ -92,7 +92,6 @@ class Runner:
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by slot or by purpose: one at a time of each
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()
-        self._stripes: dict[bytes, list[Offer]] = {}  # by busy slot: its share of a backlog, last first
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
 
     def sees_running_jobs(self) -> bool:
@@ -133,8 +132,6 @@ class Runner:
                 return None
             self._start(b"leaving", self._leave_line_once)
             return math.inf
-        if len(self._stripes) == len(self._slots) and all(self._stripes.values()):
-            return math.inf  # every slot has its work, so the board can wait
         try:
             timing = self._catch_up()
         except Corrupt as error:
@@ -169,26 +166,19 @@ class Runner:
 
     async def _work_from(self, offer: Offer) -> None:
         """Claim the job, and run it and each whose claim a completion carries."""
-        board = self._board
-        due, width = list(board.due_jobs()), max(1, len(board.slots) + len(board.running))
-        at = next((at for at, (key, _) in enumerate(due) if key == offer.job), len(due))
-        share = due[at + width :: width]
-        self._stripes[offer.slot] = [Offer(offer.slot, key, job[1], -math.inf, []) for key, job in reversed(share)]
-        try:
-            first = await self._prepare(offer)
-            await first.claim()
-            attempt: LiveAttempt | None = first
-            while attempt:
-                await attempt.see_through(self._prepare_next)
-                attempt = attempt.successor
-        finally:
-            del self._stripes[offer.slot]
+        first = await self._prepare(offer)
+        await first.claim()
+        attempt: LiveAttempt | None = first
+        while attempt:
+            await attempt.see_through(self._prepare_next)
+            attempt = attempt.successor
 
     async def _prepare_next(self, slot: bytes) -> LiveAttempt:
-        while self._stripes[slot]:
-            with suppress(Conflict):
-                return await self._prepare(self._stripes[slot].pop())
-        raise Conflict("No job is waiting for this slot.")
+        timing = self._catch_up()
+        found, _ = offers(self._board, set(filter(self._is_in_line, [slot])), timing, self._env.random.random())
+        if not (found and self._has_come(found[0].at, timing)):
+            raise Conflict("No job is waiting for this slot.")
+        return await self._prepare(found[0])
 
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, in_backlog = keys.waiting_id(offer.job), self._board.due_count > len(self._board.slots)
