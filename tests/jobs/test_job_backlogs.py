@@ -48,14 +48,26 @@ async def test_one_slot_ends_each_job_before_it_starts_the_next_in_order(world, 
 
 
 @virtual
-async def test_a_job_that_turns_out_long_does_not_hold_up_the_one_behind_it(world, starts):
+async def test_jobs_that_turn_out_long_do_not_starve_those_behind_them(world, starts):
     db = (await world.start("director")).db
-    for name in "ab":
-        await start_runner(world, name, starts.definition())
+    for number in range(6):
+        await start_runner(world, f"r{number}", starts.definition(), concurrency=5)
     await asyncio.sleep(10)
-    await db.commit(submit=backlog(100, lambda n: 600 if n == 10 else 0.2))
-    await until(lambda: len(starts) == 100)
-    assert all(abs(int(id) - place) <= 6 for place, id in enumerate(starts.ids))
+    await db.commit(submit=backlog(1200, lambda n: 20 if n % 10 == 9 else 0.2))
+    await until(lambda: len(starts) == 1200, 600)
+    at = {int(id): time for id, _, time in starts}
+    assert max(at[n] - min(at[later] for later in range(n, 1200)) for n in at) < 5
+
+
+@virtual
+async def test_a_slot_whose_job_turned_out_long_leaves_the_line(world, starts):
+    db = (await world.start("director")).db
+    await db.commit(submit=backlog(9, lambda n: 600 if n == 3 else 0))
+    await start_runner(world, "a", starts.definition())
+    await until(lambda: "3" in starts.ids)
+    assert await slots_in_line(db)
+    await asyncio.sleep(15)
+    assert await slots_in_line(db) == []
 
 
 @pytest.mark.parametrize("how", ["cancel", "retry later"])

@@ -68,13 +68,13 @@ class RunnerParts(Struct, frozen=True):
 class LiveAttempt:
     """An attempt as its runner makes it. It has one slot, until its end is saved and its code has stopped."""
 
-    def __init__(self, runner: RunnerParts, offer: Offer, entry: JobEntry, in_backlog: bool) -> None:
+    def __init__(self, runner: RunnerParts, offer: Offer, entry: JobEntry, may_stay_in_line: bool) -> None:
         """`entry` is the job as it waited."""
         self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
         self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
-        self._is_in_line = in_backlog and entry.stored.name in runner.brief_names
+        self._is_in_line = may_stay_in_line and entry.stored.name in runner.brief_names
         self._is_brief = True
         self._find_next: NextFinder | None = None
         self._definition = job = runner.definitions[entry.stored.name]

@@ -38,6 +38,7 @@ class Board:
     def __init__(self, capabilities: Capabilities, definitions: Mapping[str, JobDefinition]) -> None:
         self._priorities = {name: job.priority for name, job in definitions.items()}
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
+        self.deserted_at = -math.inf  # when a slot last left the line with no claim, though jobs were due
         self.change_capabilities(capabilities)
         self._clear()
 
@@ -143,10 +144,11 @@ class Board:
     def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
         slots, running, orphans = self.slots, self.running, self.orphans
-        kind_bytes, grant_bytes = _KIND_BYTES, len(keys.GRANTS)
+        kind_bytes, grant_bytes, claimed_in = _KIND_BYTES, len(keys.GRANTS), 0
         for key, value, version in changes:
             kind = key[:kind_bytes]
             if kind == _WAITING:
+                claimed_in = version
                 if value is not None or self._busiest_level.pop(key, None) is None:
                     self._apply_waiting(key, value, version, now)
             elif kind == _GRANT:
@@ -156,6 +158,8 @@ class Board:
                 slots.pop(key, None)
                 if value:
                     slots[key] = value, now
+                elif version != claimed_in and self.due_count:
+                    self.deserted_at = now
             elif kind == _RUNNING:
                 if value:
                     running[key] = value

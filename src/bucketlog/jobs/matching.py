@@ -5,6 +5,9 @@ grow at the back, and a claim removes one pair, so runners that see different co
 
 A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
 in after a delay that grows with its depth, and its claim removes the slots that let their turn pass.
+
+In a backlog, a slot may stay in line while it runs a job that it expects to be brief. If it was wrong, it holds a job
+up at the very front until it leaves, and that job then falls to the next such slot. So once one has left, none stays.
 """
 
 import math
@@ -20,6 +23,7 @@ from bucketlog.jobs.keys import runner_of
 
 _MOST_EVICTIONS: Final = 500
 _OVERDUE_PATIENCES: Final = 8
+_NO_STAYING_S: Final = 30.0
 
 _Jobs = list[tuple[bytes, Waiting]]
 
@@ -61,6 +65,11 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: flo
         pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
         return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
     return _walk_line(board, jobs, mine, timing, luck, is_early=True), first_turn_at
+
+
+def may_stay_in_line(board: Board, now: float) -> bool:
+    """Whether a job would be waiting for a slot that went to the back of the line."""
+    return board.due_count > len(board.slots) and now - board.deserted_at > _NO_STAYING_S
 
 
 def _walk_line(

@@ -17,7 +17,7 @@ from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
-from bucketlog.jobs.matching import ClaimTiming, Offer, offers
+from bucketlog.jobs.matching import ClaimTiming, Offer, may_stay_in_line, offers
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
@@ -181,13 +181,13 @@ class Runner:
         return await self._prepare(found[0])
 
     async def _prepare(self, offer: Offer) -> LiveAttempt:
-        id, in_backlog = keys.waiting_id(offer.job), self._board.due_count > len(self._board.slots)
+        id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())
         waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
         if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
             raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
-        self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, in_backlog))
+        self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay))
         return attempt
 
     def _free_slots(self) -> tuple[set[bytes], list[bytes]]:
