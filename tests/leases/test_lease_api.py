@@ -86,7 +86,7 @@ async def test_an_error_in_the_block_releases_and_a_failed_release_is_no_error()
         async with a.db.lease("x"):
             world.bucket.inject("outage")
         world.bucket.heal()
-        assert (await take(a, wait=TTL + 5)).generation == 4
+        assert (await take(a, wait=TTL + 5)).generation == 5  # after its ticket
 
 
 @virtual
@@ -192,7 +192,7 @@ async def test_an_endless_wait_rides_out_an_outage_but_not_a_denial():
         world.bucket.inject("outage")
         await asyncio.sleep(3 * TTL)
         world.bucket.heal()
-        assert (await waiter)[0].generation == 2
+        assert (await waiter)[0].generation == 3  # after its ticket
 
 
 @virtual
@@ -204,4 +204,4 @@ async def test_a_403_for_a_missing_heartbeat_does_not_block_a_takeover():
         a.crash()
         with pytest.raises(LeaseHeld):
             await take(b)
-        assert (await take(b, wait=TTL + 1)).generation == 2
+        assert (await take(b, wait=TTL + 1)).generation == 3  # after its ticket

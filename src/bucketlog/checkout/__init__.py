@@ -8,14 +8,14 @@ from bucketlog.replica.restore import read_manifest, read_part
 from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
 from bucketlog.replica.trail import Stretch, extend_trail
 from bucketlog.writer.commit import CLOSED
-from bucketlog.writer.doubts import naming_writes, write_ids
+from bucketlog.writer.doubts import as_errand, naming_writes, write_ids
 from bucketlog.writer.large import LargeWrite, Overtaken
 from bucketlog.writer.pacing import crowd_delay_s
 from bucketlog.writer.pending import Fence
 
 __all__ = [
     "CLOSED", "DEFAULT_TIMEOUT_S", "NOT_RESTORED", "Checkout", "Fence", "LargeWrite", "LocalView",
-    "Overtaken", "Stretch", "crowd_delay_s",
+    "Overtaken", "Stretch", "as_errand", "crowd_delay_s",
     "extend_trail", "kept_copies", "list_rounds", "naming_writes", "read_attachments", "read_manifest", "read_part",
     "read_rounds", "read_segment", "write_ids", "writes_under_way",
 ]  # fmt: skip

@@ -15,6 +15,7 @@ from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, descr
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, commit_and_settle
 from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.line import Line
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
@@ -23,13 +24,21 @@ _GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat o
 _LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
 _UNREADABLE_PATIENCE_S = 4.0  # for an unreadable heartbeat, once the wait is over
 _GIVING_BACK_S = 2.0
+_WORTH_A_TICKET_S = 1.0  # a shorter wait would be over before its ticket had landed and been withdrawn
+_ALERT_PLACES = 3  # at the front of the line, where waiters look quickly again whenever the lease changes hands
 
 
 async def claim(
-    checkout: Checkout, name: str, ttl_s: float, *, fences: Sequence[Fence] = (), revoked: Grant | None = None
+    checkout: Checkout,
+    name: str,
+    ttl_s: float,
+    extra: Request | None = None,
+    *,
+    fences: Sequence[Fence] = (),
+    revoked: Grant | None = None,
 ) -> HeldLease:
     """Like `obtain`, but a grant that lands too late to start anything is closed again."""
-    lease = await obtain(checkout, name, ttl_s, fences=fences, revoked=revoked)
+    lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
     if lease.is_lost or lease.deadline.left_s <= lease.timing.grace_s:
         await lease.abandon()
         raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
@@ -65,7 +74,7 @@ async def obtain(
                 raise
         except asyncio.CancelledError:
             lease.stop("nobody waited for it")
-            if extra is None:  # or it has writes that only its expiry would undo
+            if not name.startswith(grants.JOB_LEASES):  # whose claim only its expiry would undo
                 await _give_back(checkout, lease)
             raise
 
@@ -117,7 +126,12 @@ async def acquire(
 ) -> HeldLease:
     """Wait for the lease, and take it over if its holder has stopped. Raises `LeaseHeld` only on evidence."""
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
-    return await _Contender(checkout, name, ttl_s, fences).acquire(wait_s)
+    contender = _Contender(checkout, name, ttl_s, fences)
+    try:
+        return await contender.acquire(wait_s)
+    except (Error, asyncio.CancelledError):
+        await contender.line.leave()
+        raise
 
 
 class _Contender:
@@ -130,6 +144,8 @@ class _Contender:
         self._ttl_s = ttl_s
         self._fences = fences
         self._observations = Observations(checkout)
+        self._retry = Retry(self._env)
+        self.line = Line(checkout, name)
         self._look_at = -math.inf  # when the heartbeat is next read
         self._has_met_holder = False
         self._is_unreadable = False
@@ -137,14 +153,16 @@ class _Contender:
         self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
 
     async def acquire(self, wait_s: float) -> HeldLease:
-        give_up_at, retry = self._env.now() + wait_s, Retry(self._env)
+        give_up_at = self._env.now() + wait_s
         while True:
             for fence in self._fences:
                 fence.check()
             is_last = self._env.now() >= give_up_at
             try:
-                return await self._try(must_look=is_last)
+                if lease := await self._try(must_look=is_last):
+                    return lease
             except LeaseHeld as held:
+                self.line.note_held()
                 if is_last and not await self._is_worth_watching():
                     raise
                 if not self._has_met_holder:
@@ -153,7 +171,11 @@ class _Contender:
             except (Unavailable, OutcomeUnknown):
                 if not self._is_worth_retrying(give_up_at):
                     raise
-            await self._pause(retry, give_up_at)
+                await self._pause(give_up_at)
+                continue
+            if give_up_at - self._env.now() > _WORTH_A_TICKET_S:
+                await self.line.join()
+            await self._pause(give_up_at)
 
     async def _is_worth_watching(self) -> bool:
         """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
@@ -180,24 +202,31 @@ class _Contender:
         # A wait without end is for a holder. It rides out an outage, but not a bucket that never worked or says no.
         return self._has_met_holder and not self._checkout.client.was_denied
 
-    async def _try(self, must_look: bool) -> HeldLease:
+    async def _try(self, must_look: bool) -> HeldLease | None:
+        """None if the lease is free, but it is another's turn."""
         checkout = self._checkout
         while True:
             self._is_unreadable = False
             view, grant, recovery = await checkout.read(self._read, 0)
+            if grant != self._holder and len(self.line.ahead) < _ALERT_PLACES:
+                self._retry.reset()
             self._holder = grant
             if recovery:
                 await self._sit_out_recovery(view, recovery)
                 continue
             if grant:
                 await self._require_revoked(view, grant, must_look)
+            if self.line.must_yield(self._poll_s):
+                return None
             try:
-                return await claim(checkout, self._name, self._ttl_s, fences=self._fences, revoked=grant)
+                passing = self.line.passing()
+                return await claim(checkout, self._name, self._ttl_s, passing, fences=self._fences, revoked=grant)
             except Conflict as conflict:
                 if conflict.key not in (None, show_key(grants.lease_key(self._name)), show_key(RECOVERY)):
                     raise
 
     def _read(self, view: LocalView) -> tuple[LocalView, Grant | None, int]:
+        self.line.look(view)
         return view, grants.read_grant(view, self._name), version_of(view, RECOVERY)
 
     async def _sit_out_recovery(self, view: LocalView, version: int) -> None:
@@ -230,9 +259,12 @@ class _Contender:
             f"Wait for it, or try again: it can be taken {grant.ttl_s:g} s after its holder is seen to stop."
         )
 
-    async def _pause(self, retry: Retry, give_up_at: float) -> None:
+    @property
+    def _poll_s(self) -> float:
+        return header.poll_s if (header := self._checkout.health.header) else 1.0
+
+    async def _pause(self, give_up_at: float) -> None:
         """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
-        header = self._checkout.health.header
-        pause_s = retry.next_pause_s(first_s=0.1, longest_s=header.poll_s if header else 1.0)
+        pause_s = self._retry.next_pause_s(first_s=0.1, longest_s=self._poll_s)
         due_in_s = [at - self._env.now() for at in (self._look_at, give_up_at)]
         await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

@@ -30,9 +30,7 @@ class LeaseState(Enum):
 
     PENDING = auto()  # the grant is on its way to the log. The heartbeat is renewed already, but no work starts.
     HELD = auto()  # the log has granted it
-    CLOSING = (
-        auto()
-    )  # the holder's own commit may close the grant, so only its decision tells of a loss. HELD if refused.
+    CLOSING = auto()  # its own commit may close the grant, so only that tells of a loss. If refused, it is HELD again.
     CLOSED = auto()  # the log shows the grant closed or refused, so its heartbeat may be deleted
 
 

@@ -1,0 +1,69 @@
+"""The line of those who wait for a lease. Its tickets are records, served in the order of their versions.
+
+It is only advice: a grant's precondition decides who holds the lease.
+"""
+
+from contextlib import suppress
+from typing import Final
+
+from xxhash import xxh3_64_hexdigest
+
+from bucketlog.checkout import Checkout, as_errand
+from bucketlog.errors import Error
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
+
+WAITERS: Final = SYSTEM + b"lease-waiters/"
+
+_TURN_S: Final = 3.0  # beyond one poll, for the first in line to take a lease that has fallen free
+_MOST_STAGGERED: Final = 4  # those further back wait a second longer each, so that the next live one goes first
+_ERRAND_TIMEOUT_S: Final = 3.0
+
+
+class Line:
+    """One caller's view of a lease's line, and its own ticket."""
+
+    def __init__(self, checkout: Checkout, name: str) -> None:
+        self._checkout = checkout
+        self._prefix = WAITERS + xxh3_64_hexdigest(name.encode()).encode() + b"/"
+        self._ticket: bytes | None = None  # from when it may be in the log
+        self._is_in = False
+        self._free_since: tuple[bytes, float] | None = None  # with the first ticket at that time
+        self.ahead: list[bytes] = []
+
+    def look(self, state: State) -> None:
+        rows = sorted(state.scan(self._prefix, prefix_end(self._prefix)), key=lambda row: row[2])
+        tickets = [row[0] for row in rows]
+        self._is_in = self._ticket in tickets
+        self.ahead = tickets[: tickets.index(self._ticket)] if self._ticket and self._is_in else tickets
+
+    def note_held(self) -> None:
+        self._free_since = None
+
+    def must_yield(self, poll_s: float) -> bool:
+        """Call it while the lease is free. Those ahead who let their turn pass are taken for dead."""
+        now = self._checkout.env.now()
+        if not self.ahead:
+            return False
+        if self._free_since is None or self._free_since[0] != self.ahead[0]:
+            self._free_since = self.ahead[0], now
+        return now < self._free_since[1] + poll_s + _TURN_S + min(len(self.ahead) - 1, _MOST_STAGGERED)
+
+    def passing(self) -> Request:
+        """For the commit of the caller's grant: it deletes the caller's ticket, and any that are still ahead."""
+        tickets = [*self.ahead, *([self._ticket] if self._ticket else [])]
+        return Request(Writes(tickets, [None] * len(tickets)))
+
+    async def join(self) -> None:
+        """Unless the last look found the caller in line."""
+        if not self._is_in:
+            self._ticket = self._ticket or self._prefix + self._checkout.env.random.randbytes(8).hex().encode()
+            await self._write(self._ticket, b"null")
+
+    async def leave(self) -> None:
+        if self._ticket:
+            await self._write(self._ticket, None)
+
+    async def _write(self, ticket: bytes, value: bytes | None) -> None:
+        with suppress(Error), as_errand():
+            await self._checkout.commit(Request(Writes([ticket], [value])), timeout_s=_ERRAND_TIMEOUT_S)
