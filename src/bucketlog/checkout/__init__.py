@@ -1,6 +1,6 @@
 """The one door to the log for the layers above, with the names from below it that they need."""
 
-from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, Checkout, writes_under_way
+from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, BorrowedFence, Checkout, borrowing_writes
 from bucketlog.local.copy import LocalView
 from bucketlog.local.folder import kept_copies
 from bucketlog.replica.replica import NOT_RESTORED
@@ -14,8 +14,27 @@ from bucketlog.writer.pacing import crowd_delay_s
 from bucketlog.writer.pending import Fence
 
 __all__ = [
-    "CLOSED", "DEFAULT_TIMEOUT_S", "NOT_RESTORED", "Checkout", "Fence", "LargeWrite", "LocalView",
-    "Overtaken", "Stretch", "as_errand", "crowd_delay_s",
-    "extend_trail", "kept_copies", "list_rounds", "naming_writes", "read_attachments", "read_manifest", "read_part",
-    "read_rounds", "read_segment", "write_ids", "writes_under_way",
+    "CLOSED",
+    "DEFAULT_TIMEOUT_S",
+    "NOT_RESTORED",
+    "BorrowedFence",
+    "Checkout",
+    "Fence",
+    "LargeWrite",
+    "LocalView",
+    "Overtaken",
+    "Stretch",
+    "as_errand",
+    "borrowing_writes",
+    "crowd_delay_s",
+    "extend_trail",
+    "kept_copies",
+    "list_rounds",
+    "naming_writes",
+    "read_attachments",
+    "read_manifest",
+    "read_part",
+    "read_rounds",
+    "read_segment",
+    "write_ids",
 ]  # fmt: skip

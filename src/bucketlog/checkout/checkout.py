@@ -33,7 +33,11 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_S = 30.0
 _FROZEN_S = 2.0
 
-writes_under_way: dict[object, Sequence[Fence]] = {}  # of all this process's checkouts, each with its fences
+borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this process's checkouts, with their fences
+
+
+class BorrowedFence:
+    """A fence on a write that may be no part of its lease's work, so that the holder should let the write finish."""
 
 
 class Health(NamedTuple):
@@ -220,7 +224,9 @@ class Checkout:
         large: LargeWrite | None = None,
     ) -> Decision:
         """Save the request, or raise. When it returns, the local copy holds the write."""
-        writes_under_way[write := object()] = fences
+        write = object()
+        if any(isinstance(fence, BorrowedFence) for fence in fences):
+            borrowing_writes[write] = fences
         try:
             if self._access.is_doubted:
                 await self._access.require()
@@ -230,7 +236,7 @@ class Checkout:
                 self._access.doubt()
             raise
         finally:
-            del writes_under_way[write]
+            borrowing_writes.pop(write, None)
 
     async def update(
         self, plan: Callable[[LocalView], Request | None], fences: Sequence[Fence] = (), max_staleness_s: float = 0

@@ -18,7 +18,7 @@ from typing import Final, NamedTuple
 import msgspec
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, Fence, writes_under_way
+from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
@@ -43,7 +43,7 @@ class _Block:
         return self.pid == os.getpid() or not self.ended_well[0]
 
 
-class _Borrowed:
+class _Borrowed(BorrowedFence):
     def __init__(self, block: _Block, fence: Fence) -> None:
         self.scope = block.scope
         self.key = fence.key
@@ -118,11 +118,11 @@ def ambient_fences(checkout: Checkout) -> list[Fence]:
 
 
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
-    """The writes under way that have borrowed this lease's fence, as keys of `writes_under_way`."""
+    """The writes under way that have borrowed this lease's fence, as keys of `borrowing_writes`."""
     scope = _scope(checkout)
     return {
         write
-        for write, fences in writes_under_way.copy().items()
+        for write, fences in borrowing_writes.copy().items()
         if any(isinstance(fence, _Borrowed) and fence.key == key and fence.scope == scope for fence in fences)
     }
 
@@ -226,7 +226,7 @@ def _before_fork() -> None:
 def _in_forked_child() -> None:
     """It belongs to the blocks that forked it, or else may to any. No renewal shows here, so the log alone judges."""
     entered = _entered.get()
-    writes_under_way.clear()
+    borrowing_writes.clear()
     for block in _open.copy():
         block.fence = block.fence and PlainFence(block.fence.key, block.fence.generation)
         if block not in entered and any(other.scope == block.scope for other in entered):

@@ -139,8 +139,10 @@ class Renewal:
         deadline, timing = self._deadline, self._timing
         renewed_at, retry = deadline.renewed_at, Retry(self._env)
         while deadline.renewed_at == renewed_at and not deadline.has_ended:
-            self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
-            if await self._is_answered(self._tries[-1]) and deadline.renewed_at == renewed_at:
+            async with self._side.renewals:
+                self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
+                is_answered = await self._is_answered(self._tries[-1])
+            if is_answered and deadline.renewed_at == renewed_at:
                 await retry.pause(longest_s=timing.longest_retry_s)
 
     async def _is_answered(self, task: asyncio.Task[None]) -> bool:

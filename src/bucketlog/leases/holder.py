@@ -8,7 +8,7 @@ from enum import Enum, auto
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, writes_under_way
+from bucketlog.checkout import Checkout, Fence, borrowing_writes
 from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
@@ -77,7 +77,8 @@ class HeldLease:
         self.state = LeaseState.CLOSED
         self.stop(reason)
         if self._renewal.has_written:
-            await Heartbeat(self._checkout, self.grant).delete()
+            async with self._side.deletions:
+                await Heartbeat(self._checkout, self.grant).delete()
 
     def stop(self, reason: str) -> None:
         """End the deadline and the renewals. A grant that is still open then expires."""
@@ -136,7 +137,7 @@ class HeldLease:
     async def wait_for_borrowers(self, timeout_s: float) -> None:
         """Closing the grant would refuse them, though most have nothing to do with it."""
         writes, give_up_at = borrowers(self._checkout, self.key), self._checkout.env.now() + timeout_s
-        while writes & writes_under_way.copy().keys() and not self.is_lost and self._checkout.env.now() < give_up_at:
+        while writes & borrowing_writes.copy().keys() and not self.is_lost and self._checkout.env.now() < give_up_at:
             await asyncio.sleep(_BORROWERS_LOOK_S)
 
     async def _close(self, patience_s: float) -> None:

@@ -120,10 +120,11 @@ class Holdings:
     # On the side loop
 
     async def _tick(self) -> None:
+        timers_now = asyncio.get_running_loop().time
         while self._leases:
-            began_at = self._env.moment()
+            began_at, timers_at = self._env.moment(), timers_now()
             await asyncio.sleep(_TICK_S)
-            if self._env.age_s(began_at) > 1.5 * _TICK_S:
+            if self._env.age_s(began_at) > timers_now() - timers_at + _TICK_S / 2:
                 self._side.overslept.notify()
             for lease in self._leases.copy():
                 if lease.is_lost:

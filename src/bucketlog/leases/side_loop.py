@@ -16,6 +16,9 @@ from bucketlog.tasks import Signal, stop
 Work = Callable[[], Coroutine[Any, Any, None]]
 
 _SHORT_TURN_S = 3e-4  # every waiting thread wakes this often
+# Leases that were granted together fall due together, and must not use up the bucket's 3,500 writes a second.
+_RENEWALS_AT_ONCE = 200
+_DELETIONS_AT_ONCE = 64
 
 
 def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *arguments: object) -> None:
@@ -72,6 +75,8 @@ class SideLoop:
         self._closed = asyncio.Event()
         self.bucket: Bucket = client.bucket
         self.overslept = Signal()  # more time has passed than its timers counted
+        self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
+        self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
         if isinstance(client.bucket, S3Bucket):
             self.bucket, self._loop = client.bucket.twin(), asyncio.new_event_loop()
             client.env.start_thread("bucketlog leases", self._run)
