@@ -1,23 +1,35 @@
 """A transaction reads one commit, and saves its writes only if all that it read is unchanged."""
 
+import heapq
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import islice
+from itertools import chain, islice, starmap
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.results import Record
-from bucketlog.api.views import View
+from bucketlog.api.views import Scan, View
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
+from bucketlog.local.view import Columns
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers
 from bucketlog.protocol.proposals import RangeCheck, Request
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.records import Row, Writes
 
 if TYPE_CHECKING:
     from bucketlog.jobs.submit import NewJobs
+
+
+_ROWS_AT_ONCE = 256
+
+
+def _in_batches(rows: Iterator[Row]) -> Iterator[Columns]:
+    while batch := list(islice(rows, _ROWS_AT_ONCE)):
+        keys, values, versions = zip(*batch, strict=True)
+        yield list(keys), list(values), list(versions)
 
 
 class Transaction:
@@ -30,8 +42,13 @@ class Transaction:
         self._checkout = checkout
         self._jobs: NewJobs = {}
         self._expect: dict[bytes, int] = {}
-        self._ranges: list[RangeCheck] = []
+        self._ranges: dict[tuple[bytes, bool], RangeCheck] = {}  # the furthest scan from each key, in each direction
         self._writes: dict[bytes, bytes | None] = {}
+        self._puts: list[bytes] = []  # sorted, and up to date but for
+        self._unsorted: set[bytes] = set()  # the keys that were written since the last scan
+        # For each scan: what is left of its range after the stored records at its front that were written over, and
+        # how many those are. So a loop that takes a queue's first record does not pass all the earlier ones again.
+        self._fronts: dict[tuple[bytes, bytes, bool], tuple[bytes, bytes, int]] = {}
 
     def get(self, key: str) -> Record:
         """A record that this transaction wrote has version -1, since its commit has no number yet."""
@@ -53,25 +70,24 @@ class Transaction:
     ) -> Iterator[Record]:
         """The transaction conflicts with any change in the range, up to the last record that `limit` lets in."""
         low, high = documents.key_range(prefix, start, end)
-        reach = limit and limit + len(self._writes)  # own deletions may hide that many
-        stored = list(self._view.scan(prefix, start=start, end=end, reverse=reverse, limit=reach))
-        if stored and len(stored) == reach:
-            last = stored[-1].key.encode()
-            low, high = (last, high) if reverse else (low, last + b"\0")
-        if low < high and limit != 0:
-            self._ranges.append(RangeCheck(low, high, len(stored), self.commit))
-        records = {record.key: record for record in stored}
-        records.update({key.decode(): self._own_record(key) for key in self._writes if low <= key < high})
-        # Code point order is UTF-8 byte order.
-        return islice((records[key] for key in sorted(records, reverse=reverse) if records[key].exists), limit)
+        documents.require_limit(limit)
+        if low >= high or limit == 0:
+            return iter(())
+        unread, hidden, check = self._survey(low, high, reverse, limit)
+        anchor = high if reverse else low, reverse
+        if (known := self._ranges.get(anchor)) is None or check.start < known.start or check.end > known.end:
+            self._ranges[anchor] = check
+        stored = (row for row in self._rows(*unread, reverse) if row[0] not in hidden)
+        rows = islice(heapq.merge(stored, self._own_rows(check, reverse, limit), reverse=reverse), limit)
+        return iter(Scan(_in_batches(rows), self.commit, self.lineage))
 
     def put(self, key: str, value: object) -> None:
         """Write a record when the transaction commits."""
-        self._writes[encode_key(key)] = encode_value(value, key)
+        self._write(encode_key(key), encode_value(value, key))
 
     def delete(self, key: str) -> None:
         """Delete a record, if there is one, when the transaction commits."""
-        self._writes[encode_key(key)] = None
+        self._write(encode_key(key), None)
 
     def add(self, key: str, amount: float | Decimal) -> Any:
         """Add to a number, exactly, and give the total. An absent key counts as 0."""
@@ -79,7 +95,7 @@ class Transaction:
         total = add_numbers(encode_value(record.value, key) if record.exists else b"0", encoded)
         if total is None:
             raise Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
-        self._writes[encode_key(key)] = total
+        self._write(encode_key(key), total)
         return decode_value(total)
 
     def patch(self, key: str, fields: object) -> None:
@@ -105,6 +121,42 @@ class Transaction:
             {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay},
         )
 
+    def _write(self, key: bytes, value: bytes | None) -> None:
+        self._writes[key] = value
+        self._unsorted.add(key)
+
+    def _rows(self, low: bytes, high: bytes, reverse: bool) -> Iterator[Row]:
+        return chain.from_iterable(starmap(zip, self._view._batches(low, high, reverse, None)))
+
+    def _survey(
+        self, low: bytes, high: bytes, reverse: bool, limit: int | None
+    ) -> tuple[tuple[bytes, bytes], set[bytes], RangeCheck]:
+        """The range of stored records that a scan must read, those in it that are written over, and its check."""
+        scan, found, hidden = (low, high, reverse), 0, set()
+        first, last, count = self._fronts.get(scan, (low, high, 0))
+        for key, _, _ in self._rows(first, last, reverse):
+            count += 1
+            if key not in self._writes:
+                if (found := found + 1) == limit:
+                    first, last = (key, last) if reverse else (first, key + b"\0")
+                    low, high = (first, high) if reverse else (low, last)
+                    break
+            elif found:
+                hidden.add(key)
+            else:
+                first, last = (first, key) if reverse else (key + b"\0", last)
+                self._fronts[scan] = first, last, count
+        return (first, last), hidden, RangeCheck(low, high, count, self.commit)
+
+    def _own_rows(self, check: RangeCheck, reverse: bool, limit: int | None) -> list[tuple[bytes, Any, int]]:
+        puts = self._puts
+        for key in sorted(self._unsorted):
+            at = bisect_left(puts, key)
+            puts[at : bisect_right(puts, key, at)] = [] if self._writes[key] is None else [key]
+        self._unsorted.clear()
+        places = range(bisect_left(puts, check.start), bisect_left(puts, check.end))
+        return [(puts[at], self._writes[puts[at]], -1) for at in (places[::-1] if reverse else places)[:limit]]
+
     def _own_record(self, key: bytes) -> Record:
         if (value := self._writes[key]) is None:
             return Record(key.decode(), None, 0, self.commit, self.lineage)
@@ -115,7 +167,7 @@ class Transaction:
         documents.require_commit_size(len(writes.keys) + len(self._expect), writes.size())
         documents.require_message(message)
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
-        request = Request(writes, expect=expect, ranges=self._ranges, message=message, lineage=lineage)
+        request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
         if not self._jobs:
             return request
         from bucketlog.jobs import ledger
