@@ -31,7 +31,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
 | [Renewals](renewals.md) | Why they have a thread | |
-| [Containing processes](containing-processes.md) | How a command is frozen or killed on time | A keeper now finds processes by their parents, and no longer lists all of `/proc`. |
+| [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
 | [Schedules](schedules.md) | Whose schedule and whose clock count | |

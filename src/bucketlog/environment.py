@@ -103,6 +103,14 @@ class Environment:
         threading.Thread(target=work, name=name, daemon=True).start()
 
 
+def release_free_memory() -> None:
+    """glibc keeps what each thread has freed, which after large values is many times what is in use."""
+    import ctypes
+
+    with suppress(AttributeError):
+        ctypes.CDLL(None).malloc_trim(0)
+
+
 def uptime_s() -> float:
     """Seconds on a clock that counts suspend, is never set, and is shared by this machine's processes."""
     return time.clock_gettime(UPTIME_CLOCK)

@@ -10,6 +10,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from contextlib import closing, nullcontext, suppress
 from functools import partial
+from itertools import chain, groupby, islice
 from typing import Final
 
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ _OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so i
 _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
 _SWEEP_AGAIN_S: Final = 30.0
+_LONG_STRETCH: Final = 64
 _QUICK_FOLD_BYTES: Final = 16 << 20
 # A run is merged once those after it are this many times its size. Small runs cost little to merge, and slow each scan.
 _SMALL_MERGE_RATIO: Final = 2.5
@@ -228,7 +230,7 @@ def merged_run(table_set: TableSet, beneath: Tables, runs: Sequence[Table], stop
 
 
 def _write(table_set: TableSet, beneath: Tables | None, stream: Stream, most_keys: int, moved: bytes) -> list[Table]:
-    needed = _without_idle_deletions(beneath, stream) if beneath else stream
+    needed = _without_idle_deletions(beneath, _without_idle_stretches(beneath, stream)) if beneath else stream
     run = write_run(table_set, needed, filter_for=most_keys, digest=moved)
     if run is None:
         require_digest(bytes(16), moved)
@@ -246,6 +248,25 @@ def _without_idle_deletions(beneath: Tables, stream: Stream) -> Stream:
             batch = select(batch, [True] * at + needed)
         if batch.keys:
             yield batch
+
+
+def _without_idle_stretches(beneath: Tables, stream: Stream) -> Stream:
+    """So do a queue's. Users' keys are too many to look up, so only a long stretch of deletions is tested, as one."""
+    for batch in stream:
+        if batch.values.count(None) >= _LONG_STRETCH:
+            needed: list[bool] = []
+            for is_live, places in groupby(range(len(batch.keys)), lambda at: batch.values[at] is not None):  # noqa: B023
+                keys = [batch.keys[at] for at in places]
+                needed += [True] * len(keys) if is_live or len(keys) < _LONG_STRETCH else _may_hold(beneath, keys)
+            batch = select(batch, needed)
+        yield batch
+
+
+def _may_hold(tables: Tables, keys: list[bytes]) -> list[bool]:
+    """It reads no more of the tables than there are keys."""
+    batches = chain.from_iterable(tables.streams(keys[0], keys[-1] + b"\0"))
+    held = list(islice(chain.from_iterable(batch.keys for batch in batches), len(keys)))
+    return [True] * len(keys) if len(held) == len(keys) else list(map(set(held).__contains__, keys))
 
 
 def _first_to_merge(runs: Sequence[Table], tuning: Tuning) -> int | None:

@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, release_free_memory
 from bucketlog.errors import Corrupt, Diverged
 from bucketlog.local.compaction import Compactor
 from bucketlog.local.disk import damaged, entries
@@ -32,6 +32,7 @@ from bucketlog.protocol.records import END
 
 __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
+_LARGE_TAIL_BYTES: Final = 8 << 20
 _ROUNDS_PER_WRITE: Final = 256  # bounds how long the database's lock is held
 
 
@@ -205,8 +206,10 @@ class LocalCopy:
 
     def compact(self, quick: bool = False) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
-        if self._state() and not self.files.closed.is_set():
+        if (state := self._state()) and not self.files.closed.is_set():
             self._compactor.compact(quick, _indexed_count(self._newest) >= self.env.tuning.tail_changes)
+            if state.tail_bytes >= _LARGE_TAIL_BYTES:
+                release_free_memory()
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""

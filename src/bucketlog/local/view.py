@@ -17,6 +17,9 @@ from bucketlog.protocol.records import END, Changes, Entry, Row, digest_bytes, r
 
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
 
+_LONG_FRONT = 256
+_MOST_FRONTS = 1024
+
 
 class Tables:
     """Parts in key order, under runs from oldest to newest."""
@@ -25,6 +28,7 @@ class Tables:
         self.parts = parts
         self.runs = runs
         self._firsts = [part.ref.first for part in parts]
+        self._fronts: dict[tuple[bytes, bytes, bool], tuple[bytes, bytes]] = {}  # ranges, less their deleted fronts
 
     @property
     def digest(self) -> bytes:
@@ -66,6 +70,18 @@ class Tables:
         in_order = (part.stream(start, end, reverse) for part in (reversed(parts) if reverse else parts))
         return [chain.from_iterable(in_order), *(run.stream(start, end, reverse) for run in self.runs)]
 
+    def stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
+        """It may leave deletions out. Only the first scan passes a long front of them, such as a queue leaves."""
+        scan, passed = (start, end, reverse), 0
+        batches = merge(self.streams(*self._fronts.get(scan, (start, end)), reverse), reverse)
+        for batch in batches:
+            if any(batch.values):
+                yield from chain([batch], batches)
+            elif (passed := passed + len(batch.keys)) >= _LONG_FRONT:
+                if len(self._fronts) >= _MOST_FRONTS:
+                    self._fronts.clear()
+                self._fronts[scan] = (start, batch.keys[0]) if reverse else (batch.keys[-1] + b"\0", end)
+
 
 class LocalView:
     """The records at one position. It never changes, and its files stay for as long as it is referenced."""
@@ -89,7 +105,7 @@ class LocalView:
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
         layers = (layer.stream(start, end, reverse) for layer in self.layers)
-        return without_deletions(merge([*self.tables.streams(start, end, reverse), *layers], reverse))
+        return without_deletions(merge([self.tables.stream(start, end, reverse), *layers], reverse))
 
     def batches(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Columns]:
         """The records in [start, end), in the order asked for, as non-empty columns that the caller may keep."""
