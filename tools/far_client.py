@@ -108,4 +108,4 @@ if __name__ == "__main__":
         asyncio.run(measure(store, Path(scratch), float(sys.argv[1]) if sys.argv[1:] else 180))
     for name, samples in sorted(times_s.items()):
         cuts = [1000 * cut for cut in statistics.quantiles(samples, n=100, method="inclusive")]
-        print(f"{name}: {len(samples)} samples, p50 {cuts[49]:.0f} ms, p90 {cuts[89]:.0f} ms, p99 {cuts[98]:.0f} ms")
+        print(f"{name}: {len(samples)} samples", *(f"p{p} {cuts[p - 1]:.0f} ms" for p in (25, 50, 90, 99)), sep=", ")

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
-from os.path import commonprefix
 from typing import Final, TypeVar
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
@@ -23,7 +22,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.outlines import Outline, SegmentOutline
-from bucketlog.protocol.records import Changes
+from bucketlog.protocol.records import Changes, shared_prefix
 from bucketlog.protocol.segments import SegmentRef, decode_outline
 from bucketlog.tasks import in_lanes
 
@@ -43,7 +42,7 @@ class Wanted:
         self.is_narrow = keys not in (None, key_range())
         self.start, self.end = keys or key_range()
         self.author = author
-        self._prefix = commonprefix([self.start, self.end])  # noqa: RUF071 (these are keys, not paths)
+        self._prefix = shared_prefix(self.start, self.end)
         self._marks: dict[bytes, bytes] = {}
 
     @classmethod

@@ -2,7 +2,6 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
-from os.path import commonprefix
 from typing import Final
 
 from msgspec import Struct
@@ -11,7 +10,7 @@ from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, select
 from bucketlog.protocol.encoding import expanded_size
 from bucketlog.protocol.frames import Frame, key_mark
-from bucketlog.protocol.records import SYSTEM, Changes
+from bucketlog.protocol.records import SYSTEM, Changes, shared_prefix
 
 _FIRST_BATCH_RECORDS: Final = 32
 _BATCH_RECORDS: Final = 1024
@@ -119,7 +118,7 @@ class LazyLayer:
         return None if self._affords(0) else self.indexed().find(key)
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
-        rounds, prefix = self.contents, commonprefix([start, end])  # noqa: RUF071 (these are keys, not paths)
+        rounds, prefix = self.contents, shared_prefix(start, end)
         if isinstance(rounds, Rounds) and prefix:
             frames = [frame for frame in rounds.frames if start < SYSTEM or frame.may_change_system]
             if self._affords(len(rounds.frames) + _price_of(frames) // 4):

@@ -1,6 +1,7 @@
 """Records as the log sees them: byte keys, JSON bytes for values, and a digest of the whole set."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
 from typing import Final, Protocol
 
 from msgspec import Struct
@@ -88,6 +89,10 @@ def digest_bytes(total: int) -> bytes:
 def prefix_end(prefix: bytes) -> bytes:
     """The bound above the keys that start with `prefix`, given that text follows it."""
     return prefix + SYSTEM
+
+
+def shared_prefix(one: bytes, other: bytes) -> bytes:
+    return bytes(byte for byte, _ in takewhile(lambda pair: pair[0] == pair[1], zip(one, other, strict=False)))
 
 
 def show_key(key: bytes) -> str:

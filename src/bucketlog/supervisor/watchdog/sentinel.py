@@ -3,6 +3,7 @@
 import os
 import resource
 import signal
+import subprocess
 import sys
 from contextlib import suppress
 from typing import Self
@@ -28,9 +29,9 @@ class Sentinel:
         if sys.platform == "linux":
             folder = os.path.dirname(os.path.dirname(__file__))
             environ = {**os.environ, "INTERPRETER": sys.executable, "PROGRAM": _KILL, "FOLDER": folder}
-            listen = [(os.POSIX_SPAWN_DUP2, reading, 0)]
             with suppress(OSError):  # the checkout's next command then does the killing
-                os.posix_spawn("/bin/sh", ["sh", "-c", _WAIT], environ, file_actions=listen, setsid=True)
+                # Not posix_spawn, which cannot start a session on conda-forge's Python.
+                subprocess.Popen(_WAIT, shell=True, stdin=reading, env=environ, start_new_session=True)
         os.close(reading)
 
     def __enter__(self) -> Self:
