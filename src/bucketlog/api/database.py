@@ -276,7 +276,8 @@ class AsyncDatabase(AsyncWrites):
 
         checkout = self._checkout
         archive = self._archive = self._archive or Archive(checkout)
-        await archive.refresh(require_commit_number(commit, "commit"), self._max_staleness or 0)
+        max_staleness = math.inf if self._max_staleness is None else self._max_staleness
+        await archive.refresh(require_commit_number(commit, "commit"), max_staleness)
         return Past(archive, commit)
 
     def _forget_past(self) -> None:

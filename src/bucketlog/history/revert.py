@@ -4,7 +4,8 @@ A key counts as changed since if it no longer has the value that the commit gave
 a later commit puts the value back under a new one.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Awaitable, Sequence
 from contextlib import aclosing
 from functools import partial
 from typing import Final, NamedTuple
@@ -20,12 +21,12 @@ from bucketlog.protocol.records import Writes
 
 _NAMED_KEYS: Final = 10
 _SMALLEST_PIECE: Final = 1000
-_SHRINKING: Final = 8
 
 
 class _Plan(NamedTuple):
     request: Request
     changed: list[bytes]
+    rivals: int  # how many of those were put since the plan before it
 
 
 class _Tally:
@@ -51,11 +52,12 @@ class Revert:
         self._message = message or f"revert commit {commit}"
         self._fences = fences
         self._done = _Tally()
+        self._planned_at = 0
         self._saved: list[Decision] = []
 
     async def run(self, dry_run: bool) -> Reverted:
         try:
-            await self._archive.refresh()
+            self._planned_at = (await self._archive.refresh()).position.commit
             tally, only = await self._check()
             if not dry_run:
                 await self._write(*only) if only else await self._write_all()
@@ -93,35 +95,44 @@ class Revert:
         """If others keep changing its keys and those are to be skipped, it goes on in pieces that can get through."""
         checkout, done, count, conflicts = self._checkout, 0, len(batch.keys), 0
         give_up_at = checkout.env.now() + checkout.timeout_s
+
+        def plan_piece() -> Awaitable[_Plan]:  # the copy has just been brought up to a decision
+            piece = slice(done, done + count)
+            return self._plan(Differences(batch.keys[piece], batch.values[piece], batch.old[piece]), None)
+
+        is_contended = plan.rivals > 1
         while True:
+            if is_contended and self._skip_changed and count > _SMALLEST_PIECE:
+                # Half the keys take half the time, and so meet a quarter of the rivals.
+                count = max(int(count / 2 / math.sqrt(plan.rivals or 1)), _SMALLEST_PIECE)
+                plan, give_up_at = await plan_piece(), checkout.env.now() + checkout.timeout_s
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:
                     self._saved.append(await checkout.commit(plan.request, self._fences))
             except Conflict:
-                conflicts += 1
-                if self._skip_changed and count > _SMALLEST_PIECE:
-                    count = count if conflicts == 1 else max(count // _SHRINKING, _SMALLEST_PIECE)
-                    give_up_at = checkout.env.now() + checkout.timeout_s
-                elif conflicts > 1 and checkout.env.now() >= give_up_at:
+                plan, conflicts = await plan_piece(), conflicts + 1
+                is_contended = max(conflicts, plan.rivals) > 1
+                can_shrink = self._skip_changed and count > _SMALLEST_PIECE
+                if conflicts > 1 and not can_shrink and checkout.env.now() >= give_up_at:
                     raise
             else:
                 self._done.add(plan)
                 if (done := done + count) >= len(batch.keys):
                     return
-                count, give_up_at = 2 * count, checkout.env.now() + checkout.timeout_s
-            piece = slice(done, done + count)
-            plan = await self._plan(Differences(batch.keys[piece], batch.values[piece], batch.old[piece]))
+                count, is_contended = count + count // 2, False
+                plan, give_up_at = await plan_piece(), checkout.env.now() + checkout.timeout_s
 
-    async def _plan(self, batch: Differences) -> _Plan:
+    async def _plan(self, batch: Differences, max_staleness_s: float | None = 0) -> _Plan:
         async def plan() -> _Plan:
-            view = await self._checkout.read(lambda view: view, 0)
+            view = await self._checkout.read(lambda view: view, max_staleness_s)
             return await self._checkout.env.offload(partial(self._plan_at, view, batch))
 
         return await self._checkout.repairing(plan)
 
     def _plan_at(self, view: LocalView, batch: Differences) -> _Plan:
-        writes, expect, changed = Writes(), [], []
+        writes, expect, changed, rivals = Writes(), [], [], 0
+        since, self._planned_at = self._planned_at, view.position.commit
         for key, value, old, now in zip(*batch, view.get_many(batch.keys), strict=True):
             if (old_value := old[0] if old else None) == value:
                 continue
@@ -131,7 +142,8 @@ class Revert:
                 expect.append((key, now[1] if now else 0))
             else:
                 changed.append(key)
-        return _Plan(Request(writes, expect, message=self._message, lineage=view.position.lineage), changed)
+                rivals += now is not None and now[1] > since
+        return _Plan(Request(writes, expect, message=self._message, lineage=view.position.lineage), changed, rivals)
 
     def _require_unchanged(self, changed: list[str]) -> None:
         if changed and not self._skip_changed:
