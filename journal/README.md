@@ -27,6 +27,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
 | [Import](import.md) | Parsing, sorting and resuming | |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
+| [Reading the past](reading-the-past.md) | How old records are found, and what a revert may undo | |
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
