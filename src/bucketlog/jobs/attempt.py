@@ -34,7 +34,7 @@ from bucketlog.tasks import stop
 T = TypeVar("T")
 NextFinder = Callable[[bytes], Awaitable["LiveAttempt"]]  # for a slot in line; `Conflict` if it has no job
 
-_FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
+FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
 _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
 _BRIEF_S: Final = 1.0  # the longest that a busy slot stays in line, and so keeps its next job waiting
 
@@ -165,7 +165,7 @@ class LiveAttempt:
         self._find_next, successor = None, self.successor
         with suppress(Error, TimeoutError):
             try:
-                async with asyncio.timeout(_FAREWELL_S):
+                async with asyncio.timeout(FAREWELL_S):
                     await (successor._hand_back() if successor else self._close("stopped", "Its runner ended."))
             finally:
                 if successor:
@@ -366,7 +366,7 @@ class LiveAttempt:
         try:
             await _race(self._runner.stopping.wait(), task)
             if not task.done():
-                await asyncio.wait([task], timeout=_FAREWELL_S)
+                await asyncio.wait([task], timeout=FAREWELL_S)
             if not task.done():
                 raise self._checkout.client.unavailable("reach the log before this runner ended")
             return task.result()

@@ -7,6 +7,7 @@ from typing import Any
 
 from bucketlog import aio
 from bucketlog.errors import Error, LeaseLost
+from bucketlog.jobs.attempt import FAREWELL_S
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.simulation import records
@@ -144,7 +145,7 @@ async def work(client: Client) -> None:
         await submit(client)
 
     def stop() -> None:
-        client.stage.note_trouble(client.name)
+        client.stage.note_trouble(client.name, FAREWELL_S)  # it may take a new lease before it gives up
         control.stop()
 
     running_loop().call_later(rng.uniform(3, 15), rng.choice((control.drain, control.drain, stop)))
