@@ -1,11 +1,13 @@
 """In a backlog of brief jobs, each completion carries the next claim. Times here are virtual."""
 
 import asyncio
+import gc
 
 import pytest
 from job_world import outcomes, start_runner, until
 
 from bucketlog.jobs import keys
+from bucketlog.jobs.attempt import LiveAttempt
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -45,6 +47,17 @@ async def test_one_slot_ends_each_job_before_it_starts_the_next_in_order(world, 
     await db.work(starts.definition(), until_idle=True, on_event=events.append)
     assert [(event.id, event.kind) for event in events] == [(str(n), k) for n in range(6) for k in ("started", "done")]
     assert await slots_in_line(db) == []
+
+
+@virtual
+async def test_a_slot_does_not_keep_the_attempts_that_it_has_ended(world, starts):
+    db = (await world.start("a")).db
+    await db.commit(submit=backlog(60, lambda n: 0.1))
+    await start_runner(world, "forgetful", starts.definition())
+    await until(lambda: len(starts) >= 50)
+    gc.collect()
+    kept = [each for each in gc.get_objects() if type(each) is LiveAttempt]
+    assert 1 <= sum(attempt._runner.name.startswith("forgetful/") for attempt in kept) <= 3
 
 
 @virtual

@@ -166,12 +166,12 @@ class Runner:
 
     async def _work_from(self, offer: Offer) -> None:
         """Claim the job, and run it and each whose claim a completion carries."""
-        first = await self._prepare(offer)
-        await first.claim()
-        attempt: LiveAttempt | None = first
-        while attempt:
-            await attempt.see_through(self._prepare_next)
+        attempt = await self._prepare(offer)
+        await attempt.claim()
+        await attempt.see_through(self._prepare_next)
+        while attempt.successor:
             attempt = attempt.successor
+            await attempt.see_through(self._prepare_next)
 
     async def _prepare_next(self, slot: bytes) -> LiveAttempt:
         timing = self._catch_up()
