@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
 from bucketlog.tuning import Tuning
+from bucketlog.wakeups import Wakeups
 
 T = TypeVar("T")
 
@@ -84,11 +85,14 @@ class Environment:
         return os.getpid()
 
     def cache_folder(self) -> Path | None:
-        """Where this machine's checkouts share parts. `BUCKETLOG_CACHE` names another folder, or is `off`."""
+        """Where this machine's checkouts share files. `BUCKETLOG_CACHE` names another folder, or is `off`."""
         if chosen := os.environ.get("BUCKETLOG_CACHE"):
             return None if chosen.lower() in ("off", "0", "false", "no") else Path(chosen).absolute()
         caches = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
         return caches / "bucketlog" if caches.is_absolute() else None
+
+    def wakeups(self, folder: Path, group: str, name: str) -> Wakeups:
+        return Wakeups(folder, group, name)
 
     def free_disk_bytes(self, folder: Path) -> int:
         """Asked before every write of the local copy."""

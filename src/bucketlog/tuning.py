@@ -20,6 +20,10 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     max_ttl_s: float = 300.0  # also the wait after `recover`, so all members of a store must have the same
 
     # Polling
+    quickest_poll_s: float = 0.3
+    polls_per_checkout: float = 0.925  # the default budget, a second, for each that is awake,
+    least_polls_per_s: float = 100.0  # but between this
+    most_polls_per_s: float = 1850.0  # and this
     idle_after_s: float = 60.0
     idle_poll_s: float = 15.0
 

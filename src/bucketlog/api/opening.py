@@ -106,7 +106,7 @@ def open_async(
     max_staleness: float | None = 5.0,
     *,
     follow: bool = True,
-    poll_interval: float = 1.0,
+    poll_interval: float | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
     bucket: Bucket | None = None,
@@ -115,14 +115,16 @@ def open_async(
 
     Reads are local while the bucket has confirmed the copy within `max_staleness` seconds, and otherwise catch up
     first or raise. 0 makes every read current, and None allows offline reads. With `follow=False` it makes no request
-    unasked: no polling and no upkeep. A large or throttled fleet stretches `poll_interval`, which is in seconds.
+    unasked: no polling and no upkeep. `poll_interval` is the seconds between polls, in place of the store's pace.
+    A large or throttled fleet stretches it.
     `timeout` is the seconds that a call may wait for the bucket. `environment` and `bucket` are for simulations.
     """
 
     async def start() -> AsyncDatabase:
         if max_staleness is not None and max_staleness != 0:
             require_positive(max_staleness, "max_staleness")
-        require_positive(poll_interval, "poll_interval")
+        if poll_interval is not None:
+            require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(path)
         client = _client(membership.url, timeout, environment, bucket)
         if isinstance(client.bucket, S3Bucket):

@@ -224,11 +224,14 @@ class BucketClient:
             return reply
 
         result = await self.until_answered(Action.READ, f"read {key}", attempt)
+        self.note_progress(key)
+        return result
+
+    def note_progress(self, key: str) -> None:
         if len(self._read_keys) > _REMEMBERED_KEYS:
             self._read_keys.clear()
         self.progress += key not in self._read_keys
         self._read_keys.add(key)
-        return result
 
     async def is_the_object(self, key: str, fetched: Fetched) -> bool:
         """Bad bytes may be a proxy's page. Only a listing can tell, so where that is denied they are believed."""

@@ -63,6 +63,9 @@ class S3Bucket:
         """Known once a request has been sent."""
         return self._resolver.settings
 
+    def address(self) -> str:
+        return f"{self.settings and self.settings.endpoint} {self.url}"
+
     def twin(self) -> "S3Bucket":
         """For another event loop. It starts with what this one has learnt, and shares nothing that changes."""
         twin = S3Bucket(self.url, self._env, self._environ)

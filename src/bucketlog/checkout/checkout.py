@@ -63,7 +63,7 @@ class Checkout:
     `client` gives them the bucket's other objects and its time. Call it on its loop, unless a method says otherwise.
     """
 
-    def __init__(self, folder: Path, store_id: bytes, client: BucketClient, poll_interval_s: float = 1.0) -> None:
+    def __init__(self, folder: Path, store_id: bytes, client: BucketClient, interval_s: float | None = None) -> None:
         self.folder = folder  # the .bucketlog directory
         self.store_id = store_id
         self.client = client
@@ -72,8 +72,7 @@ class Checkout:
         self.timeout_s = client.patience_s
         self._local = local = LocalCopy(folder, env, store_id)
         self._replica = replica = Replica(client, local, store_id)
-        self._follower = follower = Follower(replica, local, env)
-        follower.interval_s = poll_interval_s
+        self._follower = follower = Follower(replica, local, client, interval_s)
         self._writer = Writer(client, local, replica)
         self._access = _WriteAccess(folder, client)
         self._committer = Committer(client, local, replica, self._writer, Doubts(folder))
@@ -187,7 +186,10 @@ class Checkout:
             self._follower.wake()
 
         async def read_once() -> T:
-            if (view := self.fresh_view(max_staleness_s)) is None:
+            if (view := self.fresh_view(max_staleness_s)) is None and max_staleness_s:
+                await self.while_progressing(self._replica.take_news())
+                view = self.fresh_view(max_staleness_s)
+            if view is None:
                 await self.sync()
             return reader(view or self._local.view())
 

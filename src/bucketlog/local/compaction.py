@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
-from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
+from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, SharedFiles, machine_cache
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
 from bucketlog.local.state import CopyState
 from bucketlog.local.table import Table
@@ -111,8 +111,9 @@ class Compactor:
         if (state := files.state()).folded_round < history_round or not files.sweep():
             return
         remove_tree(files.folder / DOWNLOADS)
-        if cache := machine_cache(files.env, files.folder):
-            cache.trim(0)
+        for pool in machine_cache(files.env, files.folder), SharedFiles(files.env).pool:
+            if pool:
+                pool.trim(0)
         forget_through = min(state.base.round, database.last_round_stored_with(history_round))
         while not database.swap(state := files.state(), state, forget_through=forget_through):
             raise_if_stopped(files.closed)

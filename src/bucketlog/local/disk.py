@@ -44,7 +44,7 @@ class Descriptor:
 
     __slots__ = ("number",)
 
-    def __init__(self, path: Path, flags: int = os.O_RDONLY) -> None:
+    def __init__(self, path: Path | str, flags: int = os.O_RDONLY) -> None:
         self.number = -1
         self.number = os.open(path, flags, 0o666)
 

@@ -1,6 +1,6 @@
-"""Folders of verified parts that spare a download: a checkout's unfinished restore, and the machine's cache.
+"""What a user's checkouts on one machine share to spare downloads and work: parts, and small files about the log.
 
-A pool is only a saving. Its files are hashed before use, each user keeps its own link, and its errors are ignored.
+It is only a saving. Its files are hashed before use, each checkout keeps its own link or copy, and errors are ignored.
 """
 
 import os
@@ -8,15 +8,25 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+from xxhash import xxh3_128_digest
+
 from bucketlog.environment import Environment
+from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.manifest import PartRef
 
 DOWNLOADS: Final = "downloads"
+LISTENERS: Final = "bucketlog-listeners"
 _CLAIM: Final = ".claim"
+_SHARED_BYTES: Final = 256 << 20
+_TRIM_EVERY_BYTES: Final = 8 << 20
+_FLAGS: Final = os.O_NOFOLLOW | os.O_NONBLOCK
 
 
 class PartPool:
+    """A folder of verified parts: the machine's, or those of a checkout's unfinished restore."""
+
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
@@ -80,19 +90,72 @@ class PoolClaim:
             self._lock.close()
 
 
+class SharedFiles:
+    """Small files under names that say all that they depend on. Each one's checksum covers its name.
+
+    They are written in place, since some file systems flush a file that is renamed over another.
+    """
+
+    def __init__(self, env: Environment) -> None:
+        self._env = env
+        self.pool = PartPool(folder) if (folder := private_folder(env, "bucketlog-log")) else None
+
+    def read(self, name: str) -> bytes | None:
+        """None if it is missing, damaged or half written."""
+        if self.pool:
+            id = xxh3_128_digest(name.encode())
+            with suppress(OSError, Error):
+                file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_RDONLY | _FLAGS)
+                if (stat := os.fstat(file.number)).st_uid == os.getuid() and stat.st_size <= _SHARED_BYTES:
+                    envelope = unwrap_first(Kind.LOCAL_STATE, os.read(file.number, stat.st_size))
+                    return envelope.payload if envelope.store_id == id else None
+        return None
+
+    def write(self, name: str, content: bytes) -> bool:
+        if not self.pool:
+            return False
+        id = xxh3_128_digest(name.encode())
+        data = wrap(Kind.LOCAL_STATE, id, NO_LINEAGE, content)
+        try:
+            file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_WRONLY | os.O_CREAT | _FLAGS)
+            is_whole = os.write(file.number, data) == len(data)
+            os.ftruncate(file.number, len(data))
+        except FileNotFoundError:
+            private_folder(self._env, self.pool.folder.name)  # for the next time
+            return False
+        except OSError:
+            return False
+        return is_whole
+
+    def add(self, name: str, content: bytes) -> None:
+        """`write` a file that never changes, if there is room to spare. Older ones make way for it."""
+        with suppress(OSError):
+            if self.pool and len(content) < _SHARED_BYTES < self._env.free_disk_bytes(self.pool.folder.parent) / 4:
+                self.write(name, content)
+                if self._env.random.randrange(_TRIM_EVERY_BYTES) < len(content) + 4096:
+                    self.pool.trim(_SHARED_BYTES)
+
+
 def machine_cache(env: Environment, checkout: Path) -> PartPool | None:
-    """None if it is turned off, is not this user's alone, or lies where a hard link cannot reach."""
+    """The machine's parts. None if they lie where a hard link cannot reach."""
+    with suppress(OSError):
+        if (folder := private_folder(env, "bucketlog-parts")) and folder.stat().st_dev == checkout.stat().st_dev:
+            return PartPool(folder)
+    return None
+
+
+def private_folder(env: Environment, name: str) -> Path | None:
+    """A folder of our own in the cache, since trimming deletes all in it. None unless it is this user's alone."""
     if (root := env.cache_folder()) is None:
         return None
-    folder = root / "bucketlog-parts"  # a folder of our own, since trimming deletes whatever is in it
+    folder = root / name
     try:
         root.mkdir(mode=0o700, parents=True, exist_ok=True)
         folder.mkdir(mode=0o700, exist_ok=True)
-        stat = folder.stat()
-        if stat.st_uid != os.getuid() or stat.st_dev != checkout.stat().st_dev:
+        if (stat := folder.stat()).st_uid != os.getuid():
             return None
         if stat.st_mode & 0o077:
             folder.chmod(0o700)
     except OSError:
         return None
-    return PartPool(folder)
+    return folder

@@ -15,6 +15,9 @@ from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.position import Position
 from bucketlog.tuning import Tuning
 
+# More than S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
+_MOST_ROUNDS_PER_S = 16
+
 
 class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     """Tells writers how to reach the log. Safety never depends on it."""
@@ -73,7 +76,8 @@ class Head(Struct, frozen=True):
 
         def stays(old: Frame) -> bool:
             depth_bytes = frame.log_bytes - old.log_bytes + old.size
-            is_recent = frame.time - old.time <= tuning.inline_recent_s + index.poll_s - 1
+            recent_s = tuning.inline_recent_s + index.poll_s - 1
+            is_recent = frame.time - old.time <= recent_s and frame.round - old.round <= recent_s * _MOST_ROUNDS_PER_S
             limit = tuning.inline_max_bytes if is_recent else tuning.inline_min_bytes
             return old.round > index.sealed_through or (depth_bytes <= limit and old.round > index.history_round)
 
@@ -97,18 +101,7 @@ class HeadBytes:
         self._data = data
 
     def newest_frames(self, after_round: int) -> list[Frame]:
-        """As many of the frames after that round as these bytes hold, oldest first."""
-        frames: list[Frame] = []
-        if self.header.position.round > after_round:
-            for frame in whole_frames(self._data, self.frames_at, min(self._index_at, len(self._data))):
-                frames.append(frame)
-                if frame.round <= after_round + 1:
-                    break
-        if frames and frames[0].position(self.header.position.store_id) != self.header.position:
-            raise Corrupt("head's newest round is not the one that its header names")
-        frames.reverse()
-        require_chained(frames)
-        return frames
+        return newest_frames(self.header.position, self._data[self.frames_at : self._index_at], after_round)
 
     def whole(self) -> Head:
         position = self.header.position
@@ -119,3 +112,18 @@ class HeadBytes:
         if not agrees or first_inline > index.sealed_through + 1:
             raise Corrupt("head's header, rounds and index do not agree")
         return head
+
+
+def newest_frames(position: Position, data: bytes, after_round: int) -> list[Frame]:
+    """As many of the frames after that round as `data` holds, oldest first. It has them newest first."""
+    frames: list[Frame] = []
+    if position.round > after_round:
+        for frame in whole_frames(data, 0, len(data)):
+            frames.append(frame)
+            if frame.round <= after_round + 1:
+                break
+    if frames and frames[0].position(position.store_id) != position:
+        raise Corrupt("head's newest round is not the one that its header names")
+    frames.reverse()
+    require_chained(frames)
+    return frames

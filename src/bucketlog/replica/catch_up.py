@@ -13,6 +13,7 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
 
 # A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
@@ -24,8 +25,9 @@ _CHECK_BEAT_S = 0.25
 class CatchUp:
     """Applies rounds, and replaces a copy only once nothing in it can be lost."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, objects: SharedObjects) -> None:
         self._client = client
+        self._objects = objects
         self._local = local
         self._tailfuls = 0.0  # applied by this catch-up since it last compacted
         self.left_uncompacted = False  # it made runs, and did not merge them
@@ -34,7 +36,7 @@ class CatchUp:
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
         for batch in _split_after_attachments(frames):
-            attachments = await read_attachments(self._client, store_id, batch[-1:])
+            attachments = await read_attachments(self._objects, store_id, batch[-1:])
             is_last = batch[-1] is frames[-1]
             self._local.append(batch, attachments, confirmation if is_last else None)
             if is_last and confirmation:
@@ -133,7 +135,7 @@ class CatchUp:
 
     async def _replay(self, held: Position, head: Head) -> bool:
         """False on meeting a reset, which only a restore can pass."""
-        async with aclosing(read_rounds(self._client, head, held.round)) as batches:
+        async with aclosing(read_rounds(self._objects, head, held.round)) as batches:
             async for frames in batches:
                 divergence.require_follows(held, frames[0])
                 if any(frame.is_reset for frame in frames):

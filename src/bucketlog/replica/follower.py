@@ -1,23 +1,33 @@
 """What an open checkout does in the background: it polls `head` within the fleet's budget, and compacts its copy.
 
 S3 has no priorities, so polls must leave room for renewals and for the combiner. They slow down when the fleet
-is large (`head` gives the pace), when requests fail, and when nobody is reading this checkout.
+is large, when requests fail, and when nobody is reading this checkout.
+
+The processes of a machine keep one pace between them. Whoever polled last goes on. A deputy looks just after each
+poll is due, and steps in if it was not sent. The rest sleep until there is news, or for a second.
 """
 
 import asyncio
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
+from bucketlog.replica.budget import Polling
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal
 
-_QUICK_RETRIES_S = 0.05, 0.4
+_QUICK_RETRIES_S = 0.03, 0.15
+_GRACE_S = 0.06  # how late a poll may be before another process sends it
+_NAP_S = 1.0
+_UNHEARD_NAPS = 3  # then a process polls, whatever the rota says
+_OWN_POLL_S = 120.0  # and at least this often, to keep the bucket's time
+_PACE_CHECK_S = 2.0
 _NEW_PACE_FACTOR = 1.1
 _LARGE_FLEET_PACE_S = 2.0
 _MOST_PACES_BEHIND = 2.5
@@ -29,16 +39,28 @@ _RETRY_S = 10.0
 class Follower:
     """Decides when the replica polls, and knows whether anybody is reading."""
 
-    def __init__(self, replica: Replica, local: LocalCopy, env: Environment) -> None:
+    def __init__(self, replica: Replica, local: LocalCopy, client: BucketClient, interval_s: float | None) -> None:
         self._replica = replica
         self._local = local
-        self._env = env
+        self._client = client
+        self._env = env = client.env
+        self._interval_s = interval_s  # the user's, in place of the store's pace
         self._read_at = env.now()
         self._watchers = 0
-        self._pace_s = 1.0
         self._woken = Signal()
-        self.interval_s = 1.0  # while awake, before the fleet's pace and any slowdown stretch it
+        self._is_woken = False
+        self._tried_at = self._pace_read_at = -math.inf
+        self._failures = 0  # in a row
+        self._jitter = 1.0
+        self._counted_pace_s = 0.0  # until the fleet has been counted
         self.error: Error | None = None  # why the last poll could not be applied, if waiting will not help
+
+    @property
+    def pace_s(self) -> float:
+        """The store's. Only checkouts of release 0.1.0 may have counted the fleet, which gives `poll_s`."""
+        header = self._replica.header
+        uncounted_s = header.poll_s if header and header.poll_s > 1 else self._env.tuning.quickest_poll_s
+        return self._counted_pace_s or uncounted_s
 
     @property
     def is_awake(self) -> bool:
@@ -52,13 +74,14 @@ class Follower:
 
     def wake(self) -> None:
         self.note_read()
-        self._woken.notify()
+        self._wake()
 
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Keeps the checkout awake."""
+        if not self.is_awake:
+            self._wake()
         self._watchers += 1
-        self.wake()
         try:
             yield
         finally:
@@ -66,42 +89,99 @@ class Follower:
             self.note_read()
 
     async def run(self) -> None:
-        tried_at, failures = self._env.now() - self._env.random.uniform(0, 1), 0
-        while True:
-            jitter = self._jitter()
-            while (wait_s := self._due_at(tried_at, failures, jitter) - self._env.now()) > 0.001:
-                await self._woken.wait(wait_s)
-                self._replica.changed.notify()  # another process may have advanced the copy
-            tried_at = self._env.now()
-            try:
-                failures = 0 if await self._replica.poll(can_wait=self._can_wait_out_a_burst()) else failures + 1
-                self.error = None
-            except Error as error:
-                if str(error) != str(self.error):
-                    logger.warning("cannot follow the log: %s", error)
-                self.error, failures = error, 0
-                self._replica.changed.notify()
+        replica, bulletin = self._replica, self._replica.bulletin
+        self._tried_at = self._env.now() - self._env.random.uniform(0, self._gap_s())
+        try:
+            while True:
+                self._is_woken = False
+                if bulletin:
+                    bulletin.listen(self._wake) if self.is_awake else bulletin.leave()
+                    await replica.take_news()
+                if (wait_s := self._look_at() - self._env.now()) <= 0.001:
+                    await self._poll()
+                elif not self._is_woken:
+                    await self._woken.wait(wait_s)
+                    if not bulletin:
+                        replica.changed.notify()  # another process may have advanced the copy
+        finally:
+            if bulletin:
+                bulletin.leave()
+
+    def _wake(self) -> None:
+        self._is_woken = True
+        self._woken.notify()
+
+    async def _poll(self) -> None:
+        replica, before_s, self._tried_at = self._replica, self.pace_s, self._env.now()
+        self._read_pace()
+        self._sign()
+        try:
+            self._failures = 0 if await replica.poll(can_wait=self._can_wait_out_a_burst()) else self._failures + 1
+            self.error = None
+        except Error as error:
+            if str(error) != str(self.error):
+                logger.warning("cannot follow the log: %s", error)
+            self.error, self._failures = error, 0
+            replica.changed.notify()
+        # A fleet that learns a slower pace at one moment, or fails together, would go on polling together.
+        spread = 0.5 if replica.slowdown() > 1 else 0.15 if self.pace_s > 1 else 0.03
+        is_slower = self.pace_s > _NEW_PACE_FACTOR * before_s
+        self._jitter = self._env.random.uniform(*((0, 1) if is_slower else (1 - spread, 1 + spread)))
+
+    def _sign(self) -> None:
+        """Claim the machine's next poll too, unless this one is only for this process's own sake."""
+        if (bulletin := self._replica.bulletin) and not self.error:
+            rota = bulletin.rota()
+            if rota.poller == bulletin.name or not 0 <= self._tried_at - rota.polled_at < self._gap_s():
+                shared = {"pace_s": self._counted_pace_s, "failure_share": self._replica.failures.share}
+                bulletin.sign(replace(rota, poller=bulletin.name, polled_at=self._tried_at, **shared))
+
+    def _read_pace(self) -> None:
+        replica, now = self._replica, self._env.now()
+        if replica.may_have_new_pace and self.is_awake and now - self._pace_read_at >= _PACE_CHECK_S:
+            with suppress(Error):  # a poll or a read will meet it too, and report it
+                self._pace_read_at, polling = now, Polling.of(self._local.view())
+                self._counted_pace_s = polling.pace_s(self._env.tuning) if polling.machines else 0.0
+                replica.may_have_new_pace = False
 
     def _can_wait_out_a_burst(self) -> bool:
         """A very large fleet that read a burst as it grew would move gigabytes a second, and crowd out the writers."""
-        is_large = self._pace_s > _LARGE_FLEET_PACE_S
-        return is_large and self._env.now() - self._stamp() < _MOST_PACES_BEHIND * self._pace_s
+        is_large = self.pace_s > _LARGE_FLEET_PACE_S
+        return is_large and self._env.now() - self._stamp() < _MOST_PACES_BEHIND * self.pace_s
 
-    def _jitter(self) -> float:
-        """A fleet that learns a slower pace within one second, or fails together, would go on polling together."""
-        before_s, self._pace_s = self._pace_s, self._replica.header.poll_s if self._replica.header else 1.0
-        if self._pace_s > _NEW_PACE_FACTOR * before_s:
-            return self._env.random.uniform(0, 1)
-        spread = 0.5 if self._replica.slowdown() > 1 else 0.15 if self._pace_s > 1 else 0.03
-        return self._env.random.uniform(1 - spread, 1 + spread)
+    def _gap_s(self) -> float:
+        """Between polls, as this process wants them."""
+        stretch = self._replica.slowdown() - 1
+        gap_s = self._interval_s * (max(1, self.pace_s) + stretch) if self._interval_s else self.pace_s + stretch
+        return gap_s if self.is_awake else max(gap_s, self._env.tuning.idle_poll_s)
 
-    def _due_at(self, tried_at: float, failures: int, jitter: float) -> float:
-        if 0 < failures <= len(_QUICK_RETRIES_S) and self._replica.slowdown() == 1 and self.is_awake:
-            return tried_at + _QUICK_RETRIES_S[failures - 1] * jitter
-        interval_s = self.interval_s * (self._pace_s + self._replica.slowdown() - 1)
-        if not self.is_awake:
-            interval_s = max(interval_s, self._env.tuning.idle_poll_s)
-        return max(tried_at, self._stamp()) + interval_s * jitter
+    def _look_at(self) -> float:
+        """When to decide again. If that time has come, it is time to poll."""
+        replica, now, bulletin = self._replica, self._env.now(), self._replica.bulletin
+        if 0 < self._failures <= len(_QUICK_RETRIES_S) and replica.slowdown() == 1 and self.is_awake:
+            return self._tried_at + _QUICK_RETRIES_S[self._failures - 1] * self._jitter
+        if not bulletin or self.error or replica.is_damaged:
+            gap_s = max(self._gap_s(), _NAP_S if self.error else 0)
+            return max(self._tried_at, self._stamp()) + gap_s * self._jitter
+        rota = bulletin.rota()
+        is_second = rota.poller != bulletin.name and self._tried_at < rota.polled_at <= now
+        if is_second and now - rota.polled_at < self._env.tuning.idle_poll_s:
+            replica.failures.share, self._failures = rota.failure_share, 0
+            self._counted_pace_s, replica.may_have_new_pace = rota.pace_s, True
+        gap_s = self._gap_s()
+        nap_s, heard_at = max(gap_s, _NAP_S), max(self._tried_at, replica.confirmed_at)
+        own_poll_s = max(_OWN_POLL_S, gap_s) if self._client.clock.is_settled else nap_s
+        alone_at = min(heard_at + _UNHEARD_NAPS * nap_s, self._tried_at + own_poll_s * self._jitter)
+        if replica.lacks_news or not is_second:
+            after_s = gap_s * self._jitter + (2 * _GRACE_S if self._failures else 0)  # others may have better luck
+            return min(alone_at, (self._tried_at if replica.lacks_news else heard_at) + after_s)
+        due_at = min(alone_at, max(heard_at, rota.polled_at) + gap_s + _GRACE_S * self._jitter)
+        if due_at <= now or not self.is_awake:
+            return due_at
+        if rota.deputy != bulletin.name and now - _GRACE_S < rota.deputy_at < due_at + _GRACE_S:
+            return max(due_at, min(alone_at, now + _NAP_S))
+        bulletin.sign(replace(rota, deputy=bulletin.name, deputy_at=due_at))
+        return due_at
 
     def _stamp(self) -> float:
         """Any process's confirmation counts, so that a checkout polls at one pace however many have it open."""

@@ -1,44 +1,64 @@
-"""How much a poll asks for, and how much failures slow the polls down."""
+"""What recent replies say about the next poll: how much it should ask for, and how much sooner or later to send it."""
 
 import math
+from collections import deque
 
-from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.position import Position
 
-GLANCE_BYTES = 32 << 10
+HEADER_BYTES = 256  # enough for any header
 
-_LEAST_POLL_BYTES = 8 << 10
-_LEAST_BYTES_PER_S = 16 << 10  # covers the first half second of a burst, when a second request would hurt most
-_BYTES_PER_WRITER_PER_S = 100
-_LEAST_CROWD = 1000  # to allow for, once there is a combiner
-_PREDICTABLE_S = 2.0  # after a longer gap, a poll asks for all of head
+_FIRST_ROUND_BYTES = 1024
+_REMEMBERED_ROUNDS = 15
+_GROWTH_HALF_LIFE_S = 0.4
+_MARGIN = 1.2
+_SPARE_ROUNDS, _FAR_SPARE_ROUNDS = 1.3, 2.4
+_FAR_S = 0.12
+_PREDICTABLE_S = 1.5  # after a longer gap, asking twice costs less than guessing
 _TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
 _GREATEST_SLOWDOWN = 8.0
-_INDEPENDENT_POLLS_S = 0.8
+_INDEPENDENT_POLLS_S = 0.25
 
 
-class PollPace:
+class Growth:
+    """How fast the log is growing. A short guess costs a second request, and a long one costs bytes."""
+
     def __init__(self) -> None:
-        self._log_bytes_per_s = 0.0
-        self._failure_share = 0.0  # of recent polls
-        self._polled_at = -math.inf
+        self._last: tuple[Position, float] | None = None
+        self._round_sizes: deque[float] = deque([_FIRST_ROUND_BYTES], maxlen=_REMEMBERED_ROUNDS)
+        self._bytes_per_s = 0.0
 
-    def note_growth(self, log_bytes: int, elapsed_s: float) -> None:
-        self._log_bytes_per_s = max(log_bytes / max(0.1, elapsed_s), self._log_bytes_per_s / 2)
+    def note(self, position: Position, sent_at: float) -> None:
+        """The log was there at about that moment."""
+        before, before_at = self._last or (position, sent_at)
+        if sent_at < before_at or position.round < before.round:
+            return
+        self._last, elapsed_s = (position, sent_at), sent_at - before_at
+        self._bytes_per_s *= 0.5 ** (elapsed_s / _GROWTH_HALF_LIFE_S)
+        if rounds := position.round - before.round:
+            grown = position.log_bytes - before.log_bytes
+            self._round_sizes.append(grown / rounds)
+            self._bytes_per_s = max(self._bytes_per_s, grown / max(0.2, elapsed_s))
+
+    def likely_bytes(self, elapsed_s: float, distance_s: float) -> int:
+        """Seldom less than the log gains in that time. Far from the bucket, a second request costs more."""
+        spare_rounds = _FAR_SPARE_ROUNDS if distance_s > _FAR_S else _SPARE_ROUNDS
+        expected = self._bytes_per_s * min(max(0, elapsed_s), _PREDICTABLE_S)
+        return int(_MARGIN * expected + spare_rounds * sorted(self._round_sizes)[(len(self._round_sizes) - 1) // 2])
+
+
+class Failures:
+    """The share of recent polls that failed."""
+
+    def __init__(self) -> None:
+        self.share = 0.0
+        self._polled_at = -math.inf
 
     def note_poll(self, succeeded: bool, now: float) -> None:
         """Retries close together meet the same spike, so they count for less than failures over seconds do."""
         weight = 0.2 if succeeded else 0.2 * min(1, max(0, now - self._polled_at) / _INDEPENDENT_POLLS_S)
-        self._failure_share += weight * ((not succeeded) - self._failure_share)
+        self.share += weight * ((not succeeded) - self.share)
         self._polled_at = now
 
     def slowdown(self) -> float:
-        """By how much to stretch the time between polls, given how many have been failing."""
-        return min(_GREATEST_SLOWDOWN, math.pow(2, 6 * max(0, self._failure_share - _TOLERATED_FAILURE_SHARE)))
-
-    def bytes_to_ask(self, header: HeadHeader | None, elapsed_s: float) -> int | None:
-        """Half again what the log should have grown by. A short guess costs a second request; a long one only bytes."""
-        if header is None or elapsed_s > _PREDICTABLE_S:
-            return None
-        crowd = max(header.combining.crowd, _LEAST_CROWD) if header.combining.combiner else 0
-        bytes_per_s = max(_LEAST_BYTES_PER_S, self._log_bytes_per_s, _BYTES_PER_WRITER_PER_S * crowd)
-        return _LEAST_POLL_BYTES + int(1.5 * bytes_per_s * max(0, elapsed_s))
+        """By how much to stretch a second between polls."""
+        return min(_GREATEST_SLOWDOWN, math.pow(2, 6 * max(0, self.share - _TOLERATED_FAILURE_SHARE)))

@@ -4,26 +4,35 @@ import asyncio
 import math
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
-from functools import partial
-from typing import NamedTuple
+from functools import cached_property, partial
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry, logger
 from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
-from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
+from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
+from bucketlog.local.machine_cache import SharedFiles
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Frame
-from bucketlog.protocol.head import Head, HeadHeader
-from bucketlog.protocol.head_read import Finding, HeadRead, Step
+from bucketlog.protocol.head import Head, HeadHeader, newest_frames
+from bucketlog.protocol.head_read import Finding, Gap, HeadRead, Step, leads_from
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Changes
+from bucketlog.replica.budget import may_change_polling
+from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
-from bucketlog.replica.poll_pace import GLANCE_BYTES, PollPace
+from bucketlog.replica.poll_pace import HEADER_BYTES, Failures, Growth
 from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.tasks import Signal, retrieve_failure, stop
 
 HEAD_TIMEOUT_S = 2.0
 _REMEMBERED_ROUNDS = 32
+_LEAST_ANSWER_S = 0.1  # to wait for the reply to another process's poll
+_WORTH_KEEPING_BYTES = 4 << 10  # of a short reply
+_GAP_MISSES = 2
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
@@ -47,8 +56,10 @@ class Replica:
         self._env = client.env
         self._local = local
         self.store_id = store_id
-        self.catch_up = CatchUp(client, local)
-        self.changed = Signal()  # a poll or a swap of this process was applied
+        self._files = SharedFiles(client.env)
+        self._objects = SharedObjects(client, self._files, store_id)
+        self.catch_up = CatchUp(client, local, self._objects)
+        self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
 
         # The newest head that this process has seen, which the local copy has reached unless a write to it failed.
         self.header: HeadHeader | None = None
@@ -62,8 +73,10 @@ class Replica:
 
         self.is_joining = False
         self.is_damaged = False
-        self._pace = PollPace()
-        self.slowdown = self._pace.slowdown
+        self.lacks_news = False  # the machine has heard of rounds that this copy could not take from it
+        self.may_have_new_pace = True
+        self.growth, self.failures = Growth(), Failures()
+        self.slowdown = self.failures.slowdown
 
         # Requests for head are numbered as they are sent, so that "current" depends on no clock.
         self.last_sent = 0
@@ -71,6 +84,10 @@ class Replica:
         self._polling: asyncio.Task[bool] | None = None
         self._is_whole_wanted = False
         self._latest: list[Frame] = []
+
+    @cached_property
+    def bulletin(self) -> Bulletin | None:
+        return Bulletin.of(self._client, self._files, self._local.folder, self.store_id)
 
     async def sync(self, *, whole: bool = False) -> None:
         """Reach a head that was current after this call began. The caller sets the time limit."""
@@ -88,11 +105,14 @@ class Replica:
             raise RuntimeError("a whole sync left no head")
         return self.head
 
-    async def poll(self, *, whole: bool = False, can_wait: bool = False) -> bool:
+    async def poll(self, *, whole: bool = False, can_wait: bool = False, max_age_s: float = 0) -> bool:
         """Try once, sharing any poll that is under way. A restore goes on if the caller stops waiting.
 
         With `can_wait` it reads little, and if it finds a burst under way it leaves the copy as it is.
+        Unless all of `head` is wanted, any request that the machine sent within `max_age_s` will do.
         """
+        if max_age_s > 0 and not whole and await self._hear_of_a_poll(self._env.now() - max_age_s):
+            return True
         # On a slow link the follower's ranged polls come back to back, so whoever starts the next must honour this.
         self._is_whole_wanted |= whole
         if self._polling is None or self._polling.done():
@@ -100,6 +120,37 @@ class Replica:
             self._is_whole_wanted = False
             self._polling.add_done_callback(retrieve_failure)
         return await asyncio.shield(self._polling)
+
+    async def take_news(self) -> None:
+        """Apply what the machine has heard, if it continues this copy. Only a reply of its own can fault a copy."""
+        news = self.bulletin.news() if self.bulletin and not self.is_damaged else None
+        seen_round = self.header.position.round if self.header else -1
+        if news is None or (news.header.position.round, news.sent_at) <= (seen_round, self.confirmed_at):
+            return
+        header, self.lacks_news = news.header, True
+        with suppress(Error):
+            if (held := self._status()) is None:
+                return
+            frames = newest_frames(header.position, news.frames, held.position.round)
+            if held.position.round > header.position.round:
+                self.lacks_news = False
+            elif leads_from(held.position, frames, header):
+                found = Finding(Step.APPLY if frames else Step.CONFIRM, header, frames, None)
+                await self._take(found, held, news.confirmation())
+                self._see(header, None, news.etag, frames)
+                self._note_confirmed(news.sent_at, news.heard_at)
+
+    async def _hear_of_a_poll(self, since: float) -> bool:
+        """If there is none, the machine's other processes are told to wait for this one's."""
+        await self.take_news()
+        if self.confirmed_at < since and self.bulletin:
+            rota, patience_s = self.bulletin.rota(), max(_LEAST_ANSWER_S, 2 * self._client.latency_s)
+            if since <= (asked_at := max(rota.asked_at, rota.polled_at)) > self._env.now() - patience_s:
+                await self.changed.wait(min(patience_s, asked_at + patience_s - self._env.now()))
+                await self.take_news()
+            if self.confirmed_at < since:
+                self.bulletin.sign(replace(self.bulletin.rota(), asked_at=self._env.now()))
+        return self.confirmed_at >= since and not self.is_damaged
 
     async def swap(self, head: Head, replaces: str, attachments: Mapping[str, bytes]) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
@@ -117,7 +168,7 @@ class Replica:
             try:
                 confirmation = request.confirming(head.position, reply.etag, head.index.history_round)
                 self._local.append([frame], attachments, confirmation)
-                self._confirm(request)
+                self._confirm(request, confirmation)
                 return reply
             except (Corrupt, DiskError, Diverged) as error:
                 logger.warning("a saved round could not be applied here: %s", error)
@@ -133,7 +184,7 @@ class Replica:
                 yield held
                 continue
             try:
-                async with aclosing(read_rounds(self._client, await self.whole_head(), after, through)) as batches:
+                async with aclosing(read_rounds(self._objects, await self.whole_head(), after, through)) as batches:
                     async for frames in batches:
                         after = frames[-1].round
                         yield frames
@@ -179,21 +230,22 @@ class Replica:
             with suppress(Corrupt):
                 self._local.distrust()
             raise
-        self._pace.note_poll(succeeded, self._env.now())
+        self.failures.note_poll(succeeded, self._env.now())
         return succeeded
 
-    async def _read_head(self, whole: bool, can_wait: bool = False) -> bool:
+    async def _read_head(self, whole: bool, can_wait: bool = False, least_bytes: int = 0) -> bool:
         held, seen = self._status(), self.header
         positions = held.position if held else None, seen.position if seen else None
         read = HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, wants_index=whole)
         etag = read.condition(held.etag if held else "", self.etag if self.head or not read.is_whole else "")
-        length = GLANCE_BYTES if can_wait else self._pace.bytes_to_ask(seen, self._env.now() - self.confirmed_at)
+        if seen is None and self.last_confirmed and self.bulletin:
+            etag = None  # the machine's news needs a header
+        length = HEADER_BYTES + (least_bytes or self._likely_bytes(self._env.now() if can_wait else self.confirmed_at))
         request = self._next_request()
-        get = partial(self._client.bucket.get, names.HEAD, unless_etag=etag, length=None if read.is_whole else length)
-        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+        reply = await self._get(unless_etag=etag, length=None if read.is_whole else length)
         if isinstance(reply, NotModified) and held and etag:
-            self._local.confirm(request.confirming(held.position, etag))
-            self._confirm(request)
+            self._local.confirm(confirmation := request.confirming(held.position, etag))
+            self._confirm(request, confirmation)
             return True
         if not isinstance(reply, Fetched):
             failure = reply if isinstance(reply, Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
@@ -204,13 +256,41 @@ class Replica:
         except Corrupt as error:
             self._client.note_failure("read head", Unknown(Hint.FAILED, f"head: {error}"))
             return False
+        if found.step in (Step.FILL, Step.REREAD):
+            self.growth.note(found.header.position, request.sent_at)
+            if can_wait and found.header.is_crowded(self._client.time(), self._env.tuning):
+                return True
+        if found.step is Step.FILL and held:
+            gap, growth_bytes = Gap(held.position, found, reply.body), self._likely_bytes(request.sent_at)
+            if not least_bytes and gap.start < max(growth_bytes, _WORTH_KEEPING_BYTES):  # better to get the news too
+                return await self._read_head(False, least_bytes=gap.start + gap.size + growth_bytes)
+            found = await self._fill(gap, request.sent_at)
         if found.step is Step.REREAD:
-            is_crowded = found.header.is_crowded(self._client.time(), self._env.tuning)
-            return (can_wait and is_crowded) or await self._read_head(whole=True)
-        await self._take(found, held, request.confirming(found.header.position, reply.etag, found.header.history_round))
+            return await self._read_head(whole=True)
+        confirmation = request.confirming(found.header.position, reply.etag, found.header.history_round)
+        await self._take(found, held, confirmation)
         self._see(found.header, found.head, reply.etag, found.frames)
-        self._confirm(request)
+        self._confirm(request, confirmation, found.frames)
         return True
+
+    async def _fill(self, gap: Gap, seen_at: float) -> Finding:
+        misses = 0
+        while gap.is_open and misses < _GAP_MISSES:
+            (start, length), sent_at = gap.range(self._likely_bytes(seen_at) * 4**misses), self._env.now()
+            reply = await self._get(start=start, length=length)
+            if isinstance(reply, Fetched) and gap.fill(reply.body, start):
+                misses, seen_at = 0, sent_at
+                self._client.progress += 1
+            else:
+                misses += 1
+        return gap.finding()
+
+    async def _get(self, **options: Any) -> Fetched | NotModified | Unknown:
+        get = partial(self._client.bucket.get, names.HEAD, **options)
+        return await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+
+    def _likely_bytes(self, since: float) -> int:
+        return self.growth.likely_bytes(self._env.now() - since, self._client.latency_s)
 
     async def _take(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         match found.step, found.head:
@@ -248,15 +328,22 @@ class Replica:
             if new == old and head:
                 self.head, self.etag = head, etag
             return
-        if old:
-            self._pace.note_growth(new.log_bytes - old.log_bytes, self._env.now() - self.advanced_at)
+        is_gapless = old and frames and frames[0].follows(old)
+        self.may_have_new_pace |= not is_gapless or any(map(may_change_polling, frames))
         self.header, self.head, self.etag, self.advanced_at = header, head, etag, self._env.now()
         continues = self._latest and frames and frames[0].follows(self._latest[-1])
         self._latest = (self._latest + frames if continues else frames)[-_REMEMBERED_ROUNDS:]
 
-    def _confirm(self, request: _Request) -> None:
+    def _confirm(self, request: _Request, confirmation: Confirmation, frames: list[Frame] | None = None) -> None:
         self._client.allowed.add(Action.READ)
         self.last_confirmed = max(self.last_confirmed, request.number)
-        self.confirmed_at = max(self.confirmed_at, request.sent_at)
-        self.heard_at = self._env.now()
+        if self.header and self.header.position == confirmation.position and self.bulletin:
+            self.bulletin.post(self.header, max(frames or [], self._latest, key=len), confirmation)
+        self._note_confirmed(request.sent_at, self._env.now())
+
+    def _note_confirmed(self, sent_at: float, heard_at: float) -> None:
+        if self.header:
+            self.growth.note(self.header.position, sent_at)
+        self.confirmed_at, self.heard_at = max(self.confirmed_at, sent_at), max(self.heard_at, heard_at)
+        self.lacks_news = False
         self.changed.notify()

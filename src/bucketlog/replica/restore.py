@@ -1,8 +1,8 @@
 """Builds a copy of the records from a snapshot and the rounds after it."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable
-from contextlib import aclosing, asynccontextmanager, closing
+from collections.abc import Awaitable
+from contextlib import aclosing
 from functools import partial
 from typing import Final
 
@@ -11,20 +11,17 @@ from xxhash import xxh3_128_digest
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
-from bucketlog.local.machine_cache import PoolClaim
 from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
 from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.replica.shared_objects import turn_to_download
 from bucketlog.tasks import Progress, run_all, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
 _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
-_CLAIM_BEAT_S: Final = 0.5
 _CLAIM_SILENCE_S: Final = 4.0
-_CLAIM_PATIENCE_S: Final = 30.0
-_CLAIM_POLL_S: Final = 0.05
 
 
 async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
@@ -147,39 +144,11 @@ class _Download:
         if await self._env.offload(adopt):
             return
         await self._pace(ref.size)
-        async with self._turn(ref.checksum.hex()):
+        async with turn_to_download(self._client, self._stage.claims, ref.checksum.hex(), _CLAIM_SILENCE_S):
             if not await self._env.offload(adopt):  # another process may have just fetched it
                 data = await read_part(self._client, ref)
                 # Another lane's failure cancels this one, but the next try should find the part.
                 await to_the_end(self._env.offload(partial(self._stage.save, ref, data)))
-
-    @asynccontextmanager
-    async def _turn(self, name: str) -> AsyncIterator[None]:
-        """Waits for another process that is downloading the part, unless it is stopped, failing or far too slow."""
-        claims, now = self._stage.claims, self._env.now
-        began = heard_at = now()
-        heartbeats = 0
-        while (claim := claims.claim(name)) is None:
-            if (latest := claims.heartbeats(name)) != heartbeats:
-                heartbeats, heard_at = latest, now()
-                self._client.progress += 1
-            if now() - heard_at > _CLAIM_SILENCE_S or now() - began > _CLAIM_PATIENCE_S:
-                yield
-                return
-            await asyncio.sleep(min(_CLAIM_BEAT_S, _CLAIM_POLL_S + (now() - began) / 4))
-        with closing(claim):
-            beating = asyncio.create_task(self._beat(claim))
-            try:
-                yield
-            finally:
-                beating.cancel()
-
-    async def _beat(self, claim: PoolClaim) -> None:
-        while True:
-            failures = self._client.failures
-            await asyncio.sleep(_CLAIM_BEAT_S)
-            if self._client.failures == failures:
-                claim.beat()
 
     async def _pace(self, size: int) -> None:
         if self._limit_bytes_per_s:

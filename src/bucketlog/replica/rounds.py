@@ -11,13 +11,16 @@ from bucketlog.errors import HistoryGone
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
+from bucketlog.replica.shared_objects import SharedObjects
+
+Reader = BucketClient | SharedObjects
 
 _READ_AHEAD_BYTES = 16 << 20
 _READ_AHEAD_SEGMENTS = 16
 
 
 async def read_rounds(
-    client: BucketClient, head: Head, after: int, through: int | None = None
+    client: Reader, head: Head, after: int, through: int | None = None
 ) -> AsyncGenerator[list[Frame], None]:
     """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
 
@@ -49,17 +52,17 @@ async def read_rounds(
         yield inline
 
 
-async def list_rounds(client: BucketClient, head: Head, after: int, through: int) -> list[Frame]:
+async def list_rounds(client: Reader, head: Head, after: int, through: int) -> list[Frame]:
     """Like `read_rounds`, for as many as fit in memory."""
     async with aclosing(read_rounds(client, head, after, through)) as batches:
         return [frame async for frames in batches for frame in frames]
 
 
-async def read_segment(client: BucketClient, store_id: bytes, ref: SegmentRef) -> list[Frame]:
+async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list[Frame]:
     return await client.read(ref.key, partial(decode_segment, ref, store_id))
 
 
-async def read_attachments(client: BucketClient, store_id: bytes, frames: Iterable[Frame]) -> dict[str, bytes]:
+async def read_attachments(client: Reader, store_id: bytes, frames: Iterable[Frame]) -> dict[str, bytes]:
     """The payloads that `Frame.changes` needs for these frames."""
     decode = partial(attachment_payload, store_id)
     return {key: await client.read(key, decode) for frame in frames for key in frame.attachment_keys()}

@@ -56,6 +56,7 @@ class VirtualBucket:
     ) -> None:
         """A request takes 0.5 to 1.5 times `latency_s`, unless the profile is "s3"."""
         self.url = url
+        self.endpoint = "virtual"
         self.profile = profile
         self.latency_s = latency_s
         self.distances_s: dict[str, float] = {}  # by machine: added to each of its round trips
@@ -162,6 +163,9 @@ class BucketClient:
         self.name = name
         self._bucket = bucket
         self._clock_offset_s: float | None = None
+
+    def address(self) -> str:
+        return f"{self._bucket.endpoint} {self.url}"
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None

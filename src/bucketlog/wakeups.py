@@ -1,0 +1,92 @@
+"""How one process wakes the others of its machine: each listener keeps a FIFO open in a folder that they share.
+
+Nothing here ever waits, so a stopped process holds nobody up. A wake-up may be lost, and errors are ignored.
+"""
+
+import asyncio
+import errno
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+_FLAGS = os.O_NONBLOCK | os.O_NOFOLLOW
+_ABANDONED_S = 86400  # another group's FIFO may be in use on a machine that shares the folder
+
+
+class Wakeups:
+    """One process's place in a group of listeners. Its name is unique."""
+
+    def __init__(self, folder: Path, group: str, name: str) -> None:
+        self._folder = str(folder)
+        self._prefix = f"{group}-"
+        self._name = self._prefix + name
+        self._path = f"{self._folder}/{self._name}"
+        self._descriptor: int | None = None
+
+    def listen(self, wake: Callable[[], None]) -> None:
+        """Have `wake` called on this loop. Call it again now and then, in case the folder has been deleted."""
+        if self._descriptor is not None and os.access(self._path, os.F_OK):
+            return
+        self.leave()
+        self.listeners()
+        with suppress(OSError):
+            os.makedirs(self._folder, 0o700, exist_ok=True)
+            os.mkfifo(self._path, 0o600)
+            self._descriptor = descriptor = os.open(self._path, os.O_RDWR | _FLAGS)
+
+            def drain() -> None:
+                with suppress(BlockingIOError):
+                    os.read(descriptor, 1 << 16)
+                wake()
+
+            asyncio.get_running_loop().add_reader(descriptor, drain)
+
+    def leave(self) -> None:
+        if (descriptor := self._descriptor) is not None:
+            self._descriptor = None
+            with suppress(RuntimeError):  # the loop has ended
+                asyncio.get_running_loop().remove_reader(descriptor)
+            os.close(descriptor)
+            with suppress(OSError):
+                os.unlink(self._path)
+
+    def wake_others(self) -> None:
+        for name in self._names():
+            if name.startswith(self._prefix) and name != self._name:
+                with suppress(OSError):
+                    # Opened for reading too, or a listener that ends just now would cost this process a SIGPIPE.
+                    descriptor = os.open(f"{self._folder}/{name}", os.O_RDWR | _FLAGS)
+                    try:
+                        os.write(descriptor, b"!")
+                    finally:
+                        os.close(descriptor)
+
+    def listeners(self) -> list[str]:
+        """The names of the group's living listeners. It clears away the FIFOs of the dead."""
+        living = []
+        for name in self._names():
+            path = f"{self._folder}/{name}"
+            with suppress(OSError):
+                if name.startswith(self._prefix) and _is_read(path):
+                    living.append(name.removeprefix(self._prefix))
+                elif name.startswith(self._prefix) or os.lstat(path).st_mtime < time.time() - _ABANDONED_S:
+                    os.unlink(path)
+        return living
+
+    def _names(self) -> list[str]:
+        try:
+            return os.listdir(self._folder)
+        except OSError:
+            return []
+
+
+def _is_read(path: str) -> bool:
+    try:
+        os.close(os.open(path, os.O_WRONLY | _FLAGS))
+    except OSError as error:
+        if error.errno != errno.ENXIO:
+            raise
+        return False
+    return True
