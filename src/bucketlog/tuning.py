@@ -70,5 +70,5 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     kept_snapshots: int = 7  # spread over the history, beside the newest and those of resets
     upkeep_crowd: int = 50  # with this many writers at once, snapshots and collection wait
     census_period_s: float = 60.0
-    census_one_in: int = 16  # awake checkouts leave a marker in each period, at one poll a second
-    fleet_polls_per_s: float = 2200.0
+    census_one_in: int = 8  # awake checkouts leave a marker in each period, and fewer in a very large fleet
+    fleet_polls_per_s: float = 2200.0  # for checkouts of release 0.1.0, which each poll for themselves

@@ -161,6 +161,7 @@ class Database(Writes):
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
     gc = _blocking(AsyncDatabase.gc)
+    set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
     verify = _blocking(AsyncDatabase.verify)
     rewind = _blocking(AsyncDatabase.rewind)
     keep_up = _blocking(AsyncDatabase.keep_up)

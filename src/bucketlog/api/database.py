@@ -12,7 +12,9 @@ from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, Self
+from typing import IO, TYPE_CHECKING, Any, Self, cast
+
+from msgspec.structs import replace
 
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, open_grants, wait_s
@@ -31,7 +33,7 @@ from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import Checkout, kept_copies, naming_writes
+from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
@@ -45,6 +47,9 @@ from bucketlog.protocol.documents import (
     require_limit,
     require_message,
 )
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Collection, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
 
@@ -56,6 +61,7 @@ if TYPE_CHECKING:
     from bucketlog.leases import holder
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
+_MOST_POLLS_PER_S = 1_000_000
 
 
 class AsyncDatabase(AsyncWrites):
@@ -158,7 +164,8 @@ class AsyncDatabase(AsyncWrites):
         bucket = problem = None
         if not offline:
             try:
-                state, bucket = "current", BucketStatus.of(await checkout.head())
+                head, polling = await checkout.head(), await checkout.read(Polling.of, None)
+                state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
         held = await checkout.read(lambda view: view.status, None)
@@ -463,6 +470,20 @@ class AsyncDatabase(AsyncWrites):
             is_asked_for=True,
             fences=ambient_fences(self._checkout),
         )
+
+    async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
+        """Commit how many polls a second all the store's machines may send together. None goes back to the default."""
+        if polls_per_s is not None and not (is_number(polls_per_s) and 1 <= polls_per_s <= _MOST_POLLS_PER_S):
+            raise InvalidInput(
+                f"The budget must be from 1 to {_MOST_POLLS_PER_S:,} polls a second, not {polls_per_s!r}."
+            )
+        budget = polls_per_s and float(polls_per_s)
+        message = f"Set the poll budget to {f'{budget:,g} a second' if budget else 'the default'}"
+
+        def plan(view: LocalView) -> Request:
+            return replace(Polling.of(view), budget=budget).replacing(view, message)
+
+        return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
 
     async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
         """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""

@@ -5,10 +5,14 @@ from typing import Any, Literal, Self
 
 from msgspec import Struct
 
+from bucketlog.checkout import Polling, uncounted_pace_s
 from bucketlog.protocol import position as log_position
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
+from bucketlog.tuning import Tuning
+
+_DOLLARS_A_MONTH_PER_POLL_PER_S = 30 * 86400 * 0.0004 / 1000
 
 SyncState = Literal["current", "offline", "unreachable", "diverged"]
 
@@ -122,12 +126,17 @@ class BucketStatus(Struct, frozen=True):
     oldest_commit: int  # that `get_at` and `rewind` can reach
     combining: bool  # whether writers post to a combiner, rather than each replace `head`
     writers: int  # that the combiner has heard from lately
-    poll_s: float  # how often an awake checkout asks for news
+    poll_s: float  # how often a machine with an awake checkout asks for news
     history_s: float  # how much history the store keeps
+    poll_budget: float  # polls a second, for all machines together
+    is_default_budget: bool
+    awake_machines: int | None  # roughly; None for a fleet that is too small to need counting
+    poll_dollars: float  # what one awake machine's polls cost in a month, at S3's price
 
     @classmethod
-    def of(cls, head: Head) -> "BucketStatus":
+    def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":
         index, newest = head.index, head.index.snapshots[-1]
+        pace_s = polling.pace_s(tuning) if polling.machines else uncounted_pace_s(index.poll_s, tuning)
         return cls(
             snapshot_commit=newest.commit,
             snapshot_bytes=newest.size,
@@ -135,8 +144,12 @@ class BucketStatus(Struct, frozen=True):
             oldest_commit=index.snapshots[0].commit,
             combining=bool(head.combining.combiner),
             writers=head.combining.crowd,
-            poll_s=index.poll_s,
+            poll_s=pace_s,
             history_s=index.history_s,
+            poll_budget=polling.polls_per_s(tuning),
+            is_default_budget=polling.budget is None,
+            awake_machines=round(polling.machines) or None,
+            poll_dollars=_DOLLARS_A_MONTH_PER_POLL_PER_S / pace_s,
         )
 
 

@@ -3,6 +3,7 @@
 from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, BorrowedFence, Checkout, borrowing_writes
 from bucketlog.local.copy import LocalView
 from bucketlog.local.folder import kept_copies
+from bucketlog.replica.budget import Polling, uncounted_pace_s
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import read_manifest, read_part
 from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
@@ -23,7 +24,8 @@ __all__ = [
     "LargeWrite",
     "LocalView",
     "Overtaken",
-    "Stretch",
+    "Polling", "Stretch",
+    "uncounted_pace_s",
     "as_errand",
     "borrowing_writes",
     "crowd_delay_s",

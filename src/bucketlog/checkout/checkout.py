@@ -48,6 +48,7 @@ class Health(NamedTuple):
     confirmed_at: float  # when the last request that confirmed it was sent
     head_requests: int
     slowdown: float  # by how much failures have stretched its polls
+    pace_s: float  # between a machine's polls, by the store's budget
     is_awake: bool
     is_damaged: bool
     error: Error | None  # why the last poll could not be applied, if waiting will not help
@@ -107,11 +108,15 @@ class Checkout:
         replica, follower, writer = self._replica, self._follower, self._writer
         seen = replica.header, replica.head, replica.confirmed_at, replica.last_sent, replica.slowdown()
         written = writer.is_combining, writer.role.is_holder, replica.swapped_round, writer.builder.sealer.last_key
-        return Health(*seen, follower.is_awake, replica.is_damaged, follower.error, *written)
+        return Health(*seen, follower.pace_s, follower.is_awake, replica.is_damaged, follower.error, *written)
 
     @property
     def was_denied_writes(self) -> bool:
         return self._access.is_doubted
+
+    def awake_on_machine(self) -> int:
+        """How many checkouts share their polls with this one, itself included."""
+        return self._replica.bulletin.awake_checkouts() if self._replica.bulletin else 1
 
     def show_restores(self, progress: Progress) -> None:
         self._replica.catch_up.progress = progress

@@ -210,7 +210,9 @@ class Runner:
         self._board.catch_up(checkout, now)
         self._board.release_due(checkout.client.clock.earliest(), now)
         poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)
-        patience_s = (poll_s + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)) * health.slowdown
+        patience_s = (
+            max(poll_s, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)
+        ) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
             self._in_touch_since = now
         self._confirmed_at = max(health.confirmed_at, (status and status.confirmed_at) or -math.inf)

@@ -6,13 +6,12 @@ import msgspec
 
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Frame, key_mark
-from bucketlog.protocol.records import SYSTEM
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import SYSTEM, Writes, version_of
 from bucketlog.tuning import Tuning
 
-POLLING: Final = SYSTEM + b"polling"
-DOLLARS_PER_POLL_PER_S: Final = 30 * 86400 * 0.0004 / 1000  # for a month, at S3's price for a GET
-
-_MARK: Final = key_mark(POLLING)
+_KEY: Final = SYSTEM + b"polling"
+_MARK: Final = key_mark(_KEY)
 
 
 class Polling(msgspec.Struct, frozen=True):
@@ -26,9 +25,13 @@ class Polling(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, view: LocalView) -> "Polling":
         try:
-            return msgspec.json.decode(entry[0], type=cls) if (entry := view.get(POLLING)) else cls()
+            return msgspec.json.decode(entry[0], type=cls) if (entry := view.get(_KEY)) else cls()
         except msgspec.DecodeError:
             return cls()
+
+    def replacing(self, view: LocalView, message: str) -> Request:
+        writes = Writes([_KEY], [msgspec.json.encode(self)])
+        return Request(writes, expect=[(_KEY, version_of(view, _KEY))], message=message)
 
     def polls_per_s(self, tuning: Tuning) -> float:
         """The default grows with the fleet, so that a bill is in proportion to those whom it serves."""
@@ -38,6 +41,11 @@ class Polling(msgspec.Struct, frozen=True):
     def pace_s(self, tuning: Tuning) -> float:
         """Seconds between one machine's polls."""
         return max(tuning.quickest_poll_s, self.machines / self.polls_per_s(tuning))
+
+
+def uncounted_pace_s(poll_s: float, tuning: Tuning) -> float:
+    """Without a count of machines. Checkouts of release 0.1.0 may have counted each other, which gives `poll_s`."""
+    return poll_s if poll_s > 1 else tuning.quickest_poll_s
 
 
 def may_change_polling(frame: Frame) -> bool:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
-from bucketlog.replica.budget import Polling
+from bucketlog.replica.budget import Polling, uncounted_pace_s
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal
 
@@ -57,10 +57,9 @@ class Follower:
 
     @property
     def pace_s(self) -> float:
-        """The store's. Only checkouts of release 0.1.0 may have counted the fleet, which gives `poll_s`."""
+        """The store's, as this machine last read it."""
         header = self._replica.header
-        uncounted_s = header.poll_s if header and header.poll_s > 1 else self._env.tuning.quickest_poll_s
-        return self._counted_pace_s or uncounted_s
+        return self._counted_pace_s or uncounted_pace_s(header.poll_s if header else 1, self._env.tuning)
 
     @property
     def is_awake(self) -> bool:

@@ -53,7 +53,7 @@ class Stage:
         self.events.append(Troubled(began=now, at=now + seconds + _AFTERMATH_S, process=process))
 
     def note_trouble_on(self, machine: Machine, seconds: float = 0.0) -> None:
-        for node in machine.nodes:
+        for node in machine.all_nodes:
             self.note_trouble(node.name, seconds)
 
     def fail(self, rule: str, detail: str) -> None:

@@ -2,13 +2,16 @@
 
 import asyncio
 from collections.abc import Callable
+from contextvars import copy_context
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import TypeVar
 
 from bucketlog.environment import Environment
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation.loop import true_time
+from bucketlog.wakeups import Wakeups
+from bucketlog_lab.simulation.loop import running_loop, true_time
 
 T = TypeVar("T")
 
@@ -41,6 +44,30 @@ class Clock:
             self._stopped_at = None
 
 
+class VirtualWakeups(Wakeups):
+    """`listening` stands in for one machine's folder of FIFOs. A wake-up runs in its listener's process."""
+
+    def __init__(self, listening: dict[tuple[str, str], Callable[[], object]], group: str, name: str) -> None:
+        self._listening = listening
+        self._key = group, name
+
+    def listen(self, wake: Callable[[], None]) -> None:
+        if self._key not in self._listening:
+            self._listening[self._key] = partial(running_loop().call_soon, wake, context=copy_context())
+            running_loop().current.on_crash.append(self.leave)
+
+    def leave(self) -> None:
+        self._listening.pop(self._key, None)
+
+    def wake_others(self) -> None:
+        for key, wake in self._listening.items():
+            if key[0] == self._key[0] and key != self._key:
+                wake()
+
+    def listeners(self) -> list[str]:
+        return [name for group, name in self._listening if group == self._key[0]]
+
+
 class VirtualEnvironment(Environment):
     def __init__(self, seed: int | str = 0, tuning: Tuning | None = None, *, clock: Clock | None = None) -> None:
         """Give each process its own seed, such as its name: equal seeds draw equal ids."""
@@ -51,6 +78,8 @@ class VirtualEnvironment(Environment):
         self.clock = clock or Clock(f"boot of {seed}", uptime_s=Random(f"uptime {seed}").uniform(10, 100_000))
         self.offload_s = 0.0  # how long offloaded work takes
         self.free_bytes = 1 << 40
+        self.cache: Path | None = None
+        self.listening: dict[tuple[str, str], Callable[[], object]] = {}  # shared by those with one cache
 
     def now(self) -> float:
         return self.clock.now()
@@ -68,7 +97,10 @@ class VirtualEnvironment(Environment):
         return 1
 
     def cache_folder(self) -> Path | None:
-        return None
+        return self.cache
+
+    def wakeups(self, folder: Path, group: str, name: str) -> Wakeups:
+        return VirtualWakeups(self.listening, group, name)
 
     def free_disk_bytes(self, folder: Path) -> int:
         return self.free_bytes

@@ -42,6 +42,10 @@ class Fleet:
             Member(name, stage.world.machine(name, self._rng.choice(_CLOCK_RATES)))
             for name in "abcdefgh"[: len(plan.processes)]
         ]
+        for member in self.members[: plan.neighbours]:
+            first = self.members[0].machine.with_cache()
+            if member.machine is not first:
+                member.machine.beside(first)
         self._gap_s = plan.fault_phase_s * sum(plan.processes) * 1.5 / plan.operations
 
     async def run(self) -> None:
@@ -53,7 +57,10 @@ class Fleet:
         member.machine.reboot()
         member.disks += 1
         name, rate = f"{member.name}{member.disks}", self._rng.choice(_CLOCK_RATES)
+        old = member.machine
         member.machine = source.clone(name, rate) if source else self._stage.world.machine(name, rate)
+        if old.cache:
+            member.machine.beside(old)
         member.must_join, member.must_set_aside = must_join, False
         if source and source.name in self._stage.damaged:
             self._stage.damaged.add(name)

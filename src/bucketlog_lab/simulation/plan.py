@@ -86,6 +86,7 @@ class Plan:
     loses_bucket: bool
     page_keys: int
     denies_missing: bool
+    neighbours: int  # how many of the first members share one machine and its cache
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
 
     @classmethod
@@ -108,6 +109,7 @@ class Plan:
             rng.random() < 0.12,
             rng.choice((5, 1000, 1000)),
             rng.random() < 0.1,
+            Random(f"neighbours {seed}").choice((0, 0, 1, 2, 3, 8)),
             rng.choice((2, 100)),
         )
         if only := only or STRICT_THEMES.get(theme or "", ()):

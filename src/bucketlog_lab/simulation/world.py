@@ -35,6 +35,7 @@ class Node(Process):
         self.machine = machine
         self.env = VirtualEnvironment(f"{name} of {world.seed}", world.tuning, clock=machine.clock)
         self.env.name, self.env.free_bytes = name, machine.free_bytes
+        self.env.cache, self.env.listening = machine.cache, machine.listening
         self.bucket = world.bucket.client(name)
 
     async def run(self, work: Coroutine[Any, Any, T]) -> T:
@@ -52,6 +53,8 @@ class Node(Process):
 
 
 class Machine:
+    """One checkout and its processes. It has the hardware to itself, unless it is put `beside` another."""
+
     def __init__(self, name: str, world: "World", clock_rate: float = 1.0) -> None:
         self.name = name
         self.world = world
@@ -63,6 +66,24 @@ class Machine:
         self.free_bytes = _AMPLE_BYTES
         self.sets_aside = False
         self.clock = self._boot(clock_rate)
+        self.neighbours = [self]  # they have one clock and one cache, and freeze and reboot together
+        self.cache: Path | None = None
+        self.listening: dict[tuple[str, str], Callable[[], object]] = {}
+
+    def with_cache(self) -> Self:
+        self.cache = self.cache or self.world.folder / f"cache of {self.name}"
+        return self
+
+    def beside(self, other: "Machine") -> Self:
+        """Before it has run any process."""
+        self.cache, self.listening, self.clock = other.with_cache().cache, other.listening, other.clock
+        self.neighbours, self._frozen_at = other.neighbours, other._frozen_at
+        self.neighbours.append(self)
+        return self
+
+    @property
+    def all_nodes(self) -> list[Node]:
+        return [node for machine in self.neighbours for node in machine.nodes]
 
     def new_node(self) -> Node:
         """The first has the machine's name, and so has its client of the bucket; later ones are "name.2" and so on."""
@@ -80,22 +101,27 @@ class Machine:
 
     def freeze(self) -> None:
         """As when a virtual machine is paused: its clock stops too."""
-        self._frozen_at = true_time()
+        for machine in self.neighbours:
+            machine._frozen_at = true_time()
         self.clock.stop()
-        for node in self.nodes:
+        for node in self.all_nodes:
             node.pause()
 
     def thaw(self) -> None:
         if self._frozen_at is not None:
-            lost_s, self._frozen_at = true_time() - self._frozen_at, None
+            lost_s = true_time() - self._frozen_at
+            for machine in self.neighbours:
+                machine._frozen_at = None
             self.clock.start()
-            for node in self.nodes:
+            for node in self.all_nodes:
                 node.resume(lost_s)
 
     def reboot(self) -> None:
-        for node in self.nodes:
+        for node in self.all_nodes:
             node.crash()
-        self.clock, self._frozen_at = self._boot(self.clock.rate), None
+        clock = self._boot(self.clock.rate)
+        for machine in self.neighbours:
+            machine.clock, machine._frozen_at = clock, None
 
     def clone(self, name: str, clock_rate: float = 1.0) -> "Machine":
         """A new machine with a copy of this one's disk as it is now."""

@@ -65,6 +65,7 @@ GROUPS = {
     "Upkeep": [
         Command("snapshot", "upkeep.snapshot", "Publish a snapshot now"),
         Command("gc", "upkeep.collect", "Delete the objects that the kept history does not need"),
+        Command("budget", "upkeep.budget", "Set how many polls a second the store's machines may send together"),
         Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),
         Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
         Command(

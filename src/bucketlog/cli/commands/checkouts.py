@@ -111,6 +111,11 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         yield "snapshot", snapshot if bucket.snapshot_bytes or bucket.snapshot_commit else "none yet"
         yield "log", f"{text.size(bucket.log_bytes)} after that; history from commit {bucket.oldest_commit}"
         yield "history kept", spell_span(bucket.history_s)
+        machines = bucket.awake_machines
+        cost = f"${bucket.poll_dollars * (machines or 1):,.{0 if machines else 2}f} a month"
+        payers = f"about {text.counted(machines, 'awake machine')}" if machines else "each awake machine"
+        yield "polls", f"every {round(bucket.poll_s, 2):g} s; {cost} for {payers}, at S3's price"
+        yield "poll budget", f"{bucket.poll_budget:,.0f} a second{' (the default)' * bucket.is_default_budget}"
         yield (
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",

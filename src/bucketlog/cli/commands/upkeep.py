@@ -1,4 +1,6 @@
-"""`snapshot`, `gc`, `verify`, `rewind` and `recover`."""
+"""`snapshot`, `gc`, `budget`, `verify`, `rewind` and `recover`."""
+
+import re
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import recover_async
@@ -57,6 +59,16 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
         losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
     if losses:
         session.require_consent("Drop it", " ".join(losses))
+
+
+@takes(Option("POLLS", "a whole number, or `default`"), example="bucketlog budget 500")
+async def budget(session: Session) -> None:
+    polls = session.args.polls
+    if polls != "default" and not re.fullmatch(r"[0-9]{1,12}", polls):
+        raise InvalidInput(f"The budget must be a whole number of polls a second, or `default`, not {polls[:40]!r}.")
+    async with session.open() as db:
+        saved = await db.set_poll_budget(None if polls == "default" else int(polls))
+        session.console.done(saved, f"The budget is set, as commit {saved.commit}. `bucketlog status` shows its cost.")
 
 
 @takes(Option("--bucket", "download and check every object in the bucket instead"))

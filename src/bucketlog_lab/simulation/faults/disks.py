@@ -1,5 +1,7 @@
 """What goes wrong with disks."""
 
+import shutil
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -74,3 +76,29 @@ def damaged_disk(phase: FaultPhase) -> None:
             path.write_bytes(data)
         else:
             path.write_bytes(data[: int(place * len(data))])
+
+
+def damaged_cache(phase: FaultPhase) -> None:
+    """It may only cost time, so nothing is excused by it. Parts are spared: checkouts link to the same files."""
+    machine, rng = phase.member().machine, phase.rng
+    if not machine.cache or not (files := sorted(filter(Path.is_file, machine.cache.glob("bucketlog-log/*")))):
+        return
+    how = rng.choice(("deleted", "flipped", "cut short", "swapped", "put back"))
+    phase.stage.note(f"the cache of {machine.name} is {how}")
+    contents = [path.read_bytes() for path in files]
+
+    def write(contents: list[bytes]) -> None:
+        for path, data in zip(files, contents, strict=True):
+            with suppress(OSError):
+                path.write_bytes(data)
+
+    if how == "deleted":
+        shutil.rmtree(machine.cache)
+        machine.listening.clear()
+    elif how == "put back":
+        phase.for_a_while(f"a copy of {machine.name}'s cache is kept", partial(write, contents), phase.some_seconds())
+    elif how == "swapped":
+        write(contents[1:] + contents[:1])
+    else:
+        halves = [(data[: (at := int(rng.random() * len(data)))], data[at:]) for data in contents]
+        write([a + bytes(byte ^ 0x10 for byte in b[:1]) + b[1:] if how == "flipped" else a for a, b in halves])

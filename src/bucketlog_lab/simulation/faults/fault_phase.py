@@ -142,7 +142,7 @@ class FaultPhase:
             machine.thaw()
             if not date_runs:
                 machine.clock.wall_error_s -= true_time() - began
-                self.stage.events.append(Frozen(began=began, at=true_time(), checkout=machine.name))
+                self.stage.events += [Frozen(began=began, at=true_time(), checkout=m.name) for m in machine.neighbours]
 
         if not machine.is_frozen:
             machine.freeze()

@@ -52,5 +52,5 @@ def clock_jump(phase: FaultPhase) -> None:
     phase.stage.note_trouble_on(machine)
     if seconds:
         phase.stage.note_trouble()
-        phase.stage.events.append(Leapt(at=true_time(), checkout=machine.name))
+        phase.stage.events += [Leapt(at=true_time(), checkout=each.name) for each in machine.neighbours]
     phase.stage.note(f"{machine.name}'s date is out by {machine.clock.wall_error_s} s; its uptime gains {seconds} s")
