@@ -187,13 +187,16 @@ class Checkout:
 
     async def read(self, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
-        if self._follower.note_read():
-            self._follower.wake()
+        was_idle = self._follower.note_read()
 
         async def read_once() -> T:
-            if (view := self.fresh_view(max_staleness_s)) is None and max_staleness_s:
-                await self.while_progressing(self._replica.take_news())
-                view = self.fresh_view(max_staleness_s)
+            try:
+                if (view := self.fresh_view(max_staleness_s)) is None and max_staleness_s and self._replica.bulletin:
+                    await self.while_progressing(self._replica.take_news())
+                    view = self.fresh_view(max_staleness_s)
+            finally:
+                if was_idle:  # only now, so that the follower shares the request below
+                    self._follower.wake()
             if view is None:
                 await self.sync()
             return reader(view or self._local.view())

@@ -18,8 +18,9 @@ from msgspec.structs import replace
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
-from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, SharedFiles, machine_cache
+from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
+from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.state import CopyState
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
@@ -51,6 +52,7 @@ class Compactor:
         self._unpin_old_files = unpin_old_files
         self._files = files
         self._tuning = files.env.tuning
+        self._shared = SharedRuns(files.shared)
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
 
@@ -111,7 +113,7 @@ class Compactor:
         if (state := files.state()).folded_round < history_round or not files.sweep():
             return
         remove_tree(files.folder / DOWNLOADS)
-        for pool in machine_cache(files.env, files.folder), SharedFiles(files.env).pool:
+        for pool in machine_cache(files.env, files.folder), files.shared.pool:
             if pool:
                 pool.trim(0)
         forget_through = min(state.base.round, database.last_round_stored_with(history_round))
@@ -123,12 +125,15 @@ class Compactor:
             self._purge_at = 0.0
 
     def _turn_to_flush(self, overdue: float) -> PoolClaim | None:
-        """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores."""
-        env, folder = self._files.env, self._files.folder
-        cache = machine_cache(env, folder) if 1 <= self._tail_fullness(self._files.state()) < overdue else None
+        """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores.
+
+        Those that would sort the same rounds need the same turn, so all but the first find the run made.
+        """
+        env, folder, state = self._files.env, self._files.folder, self._files.state()
+        cache = machine_cache(env, folder) if 1 <= self._tail_fullness(state) < overdue else None
         if cache is None:
             return PoolClaim(folder, None)
-        turn = cache.claim(f"flush-{env.random.randrange(max(1, (os.cpu_count() or 1) // _CORES_PER_FLUSH))}")
+        turn = cache.claim(f"flush-{state.base.chain[0] % max(1, (os.cpu_count() or 1) // _CORES_PER_FLUSH)}")
         if turn is None:
             self._ask_at = env.now() + _ASK_AGAIN_S * env.random.uniform(0.5, 1.5)
         return turn
@@ -151,7 +156,10 @@ class Compactor:
         if not rounds.frames:
             return
         table_set = files.new_table_set()
-        runs = table_set.seal([*tables.runs, *run_of(table_set, rounds, state.base.digest, tables)])
+        rounds = Rounds.of(self._shared.first_run(state.base, rounds.frames), rounds.attachments)
+        change_count, expanded_bytes = rounds.change_count, rounds.expanded_bytes
+        build = partial(run_of, table_set, rounds, state.base.digest, tables)
+        runs = table_set.seal([*tables.runs, *self._shared.run_of(table_set, state.base, rounds.frames, build)])
         base = rounds.frames[-1].position(state.position.store_id)
         forget_through = min(base.round, files.database.newest_forgettable(state.position.round))
         while (now := files.state()).table_sets == state.table_sets:
@@ -164,7 +172,9 @@ class Compactor:
         files, tables = self._files, self._files.tables(state)
         if not self._fold(state) and (first := _first_to_merge(tables.runs, self._tuning)) is not None:
             beneath = Tables(tables.parts, tables.runs[:first])
-            merged = merged_run(files.new_table_set(), beneath, tables.runs[first:], files.closed)
+            table_set, newer = files.new_table_set(), tables.runs[first:]
+            build = partial(merged_run, table_set, beneath, newer, files.closed)
+            merged = self._shared.merged(table_set, state.base, newer, build)
             self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
 
     def _fold(self, state: CopyState, *, is_wanted: bool = False) -> bool:

@@ -8,6 +8,7 @@ from typing import TypeVar
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
 from bucketlog.local.disk import damaged
+from bucketlog.local.machine_cache import SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
 from bucketlog.local.table import Table
@@ -26,6 +27,7 @@ class Files:
         self.folder = folder
         self.env = env
         self.database = StateDb(folder, env, store_id)
+        self.shared = SharedFiles(env)
         self.closed = threading.Event()
         self._open: dict[str, list[Table]] = {}  # replaced, never changed, so that threads need no lock
 

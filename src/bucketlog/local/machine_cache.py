@@ -13,6 +13,7 @@ from xxhash import xxh3_128_digest
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
+from bucketlog.local.lazy import lazy
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.manifest import PartRef
 
@@ -98,7 +99,10 @@ class SharedFiles:
 
     def __init__(self, env: Environment) -> None:
         self._env = env
-        self.pool = PartPool(folder) if (folder := private_folder(env, "bucketlog-log")) else None
+
+    @lazy
+    def pool(self) -> PartPool | None:
+        return PartPool(folder) if (folder := private_folder(self._env, "bucketlog-log")) else None
 
     def read(self, name: str) -> bytes | None:
         """None if it is missing, damaged or half written."""

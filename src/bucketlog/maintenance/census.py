@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.checkout import Checkout, LocalView, Polling
-from bucketlog.errors import Error
+from bucketlog.checkout import Checkout, Polling
+from bucketlog.errors import Conflict, Error
 from bucketlog.local.disk import Descriptor, try_lock
 from bucketlog.maintenance.maintainer import staggered_s
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, wrap
@@ -30,7 +30,6 @@ MARKERS = "census/"
 _WINDOW_PERIODS = 2
 _MARKERS_PER_COUNT = 16
 _LEAST_RISE = 1.15
-_FRESH_S = 5.0
 _CHECKOUTS_AT_FULL_SHARE = 2000
 _SURE_ERRORS = 3.0  # a count that is this many of its standard errors from the record replaces it,
 _LIKELY_ERRORS = 1.5  # and one that is this many moves it halfway
@@ -162,7 +161,7 @@ class Census:
             )
         if not self._speaks_for_checkout or random.randrange(self._tuning.census_one_in):
             return
-        polling, now = await checkout.read(Polling.of, None), checkout.client.time()
+        polling, now = Polling.of(checkout.view()), checkout.client.time()
         is_old = _is_old(polling, now, self._tuning)
         thinning = 1 if is_old else math.ceil(max(self._poll_s, polling.checkouts / _CHECKOUTS_AT_FULL_SHARE - 0.5))
         if random.randrange(thinning):
@@ -184,10 +183,7 @@ class Census:
             poll_s += self._env.random.uniform(0, 0.001)  # so that the others see that it was counted
         if poll_s > self._poll_s * _LEAST_RISE or (is_recount and poll_s != self._poll_s):
             await checkout.commit(Request(edit=Configure(poll_s=poll_s)))
-
-        def plan(view: LocalView) -> Request | None:
-            new = recounted(Polling.of(view), keys, now, self._tuning)
-            return new.replacing(view, f"About {new.machines:,.0f} machines are awake") if new else None
-
-        await checkout.update(plan, max_staleness_s=_FRESH_S)
+        if new := recounted(Polling.of(view := checkout.view()), keys, now, self._tuning):
+            with suppress(Conflict):  # another has just counted
+                await checkout.commit(new.replacing(view, f"About {new.machines:,.0f} machines are awake"))
         await checkout.client.delete([key for key in keys if is_stale(key, now, self._tuning)])

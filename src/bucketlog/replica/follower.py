@@ -115,7 +115,7 @@ class Follower:
         self._read_pace()
         self._sign()
         try:
-            self._failures = 0 if await replica.poll(can_wait=self._can_wait_out_a_burst()) else self._failures + 1
+            self._failures = 0 if await replica.poll_unasked(self._can_wait_out_a_burst()) else self._failures + 1
             self.error = None
         except Error as error:
             if str(error) != str(self.error):
@@ -160,8 +160,9 @@ class Follower:
         if 0 < self._failures <= len(_QUICK_RETRIES_S) and replica.slowdown() == 1 and self.is_awake:
             return self._tried_at + _QUICK_RETRIES_S[self._failures - 1] * self._jitter
         if not bulletin or self.error or replica.is_damaged:
-            gap_s = max(self._gap_s(), _NAP_S if self.error else 0)
-            return max(self._tried_at, self._stamp()) + gap_s * self._jitter
+            gap_s, stamp = max(self._gap_s(), _NAP_S if self.error else 0), self._stamp()
+            grace_s = _GRACE_S + self._client.latency_s if stamp > replica.confirmed_at else 0  # another's poll
+            return max(self._tried_at, stamp) + gap_s * self._jitter + grace_s
         rota = bulletin.rota()
         is_second = rota.poller != bulletin.name and self._tried_at < rota.polled_at <= now
         if is_second and now - rota.polled_at < self._env.tuning.idle_poll_s:

@@ -13,7 +13,6 @@ from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retr
 from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
-from bucketlog.local.machine_cache import SharedFiles
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import Head, HeadHeader, newest_frames
@@ -33,6 +32,8 @@ _REMEMBERED_ROUNDS = 32
 _LEAST_ANSWER_S = 0.1  # to wait for the reply to another process's poll
 _WORTH_KEEPING_BYTES = 4 << 10  # of a short reply
 _GAP_MISSES = 2
+_SPARE_BYTES = 8 << 10  # for polls that are few: those that somebody waits for, and those after a long gap
+_AWAITED_S, _SELDOM_S = 1.0, 5.0
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
@@ -56,8 +57,7 @@ class Replica:
         self._env = client.env
         self._local = local
         self.store_id = store_id
-        self._files = SharedFiles(client.env)
-        self._objects = SharedObjects(client, self._files, store_id)
+        self._objects = SharedObjects(client, local.files.shared, store_id)
         self.catch_up = CatchUp(client, local, self._objects)
         self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
 
@@ -83,11 +83,12 @@ class Replica:
         self.last_confirmed = 0
         self._polling: asyncio.Task[bool] | None = None
         self._is_whole_wanted = False
+        self._awaited_at = -math.inf  # when somebody last waited for a poll
         self._latest: list[Frame] = []
 
     @cached_property
     def bulletin(self) -> Bulletin | None:
-        return Bulletin.of(self._client, self._files, self._local.folder, self.store_id)
+        return Bulletin.of(self._client, self._local.files.shared, self._local.folder, self.store_id)
 
     async def sync(self, *, whole: bool = False) -> None:
         """Reach a head that was current after this call began. The caller sets the time limit."""
@@ -105,16 +106,20 @@ class Replica:
             raise RuntimeError("a whole sync left no head")
         return self.head
 
-    async def poll(self, *, whole: bool = False, can_wait: bool = False, max_age_s: float = 0) -> bool:
+    async def poll(self, *, whole: bool = False, max_age_s: float = 0) -> bool:
         """Try once, sharing any poll that is under way. A restore goes on if the caller stops waiting.
 
-        With `can_wait` it reads little, and if it finds a burst under way it leaves the copy as it is.
         Unless all of `head` is wanted, any request that the machine sent within `max_age_s` will do.
         """
+        self._awaited_at = self._env.now()
         if max_age_s > 0 and not whole and await self._hear_of_a_poll(self._env.now() - max_age_s):
             return True
         # On a slow link the follower's ranged polls come back to back, so whoever starts the next must honour this.
         self._is_whole_wanted |= whole
+        return await self.poll_unasked(can_wait=False)
+
+    async def poll_unasked(self, can_wait: bool) -> bool:
+        """With `can_wait` it reads little, and if it finds a burst under way it leaves the copy as it is."""
         if self._polling is None or self._polling.done():
             self._polling = asyncio.create_task(self._poll(self._is_whole_wanted, can_wait))
             self._is_whole_wanted = False
@@ -290,7 +295,9 @@ class Replica:
         return await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
 
     def _likely_bytes(self, since: float) -> int:
-        return self.growth.likely_bytes(self._env.now() - since, self._client.latency_s)
+        now = self._env.now()
+        spare_bytes = _SPARE_BYTES if now - self._awaited_at < _AWAITED_S or now - since > _SELDOM_S else 0
+        return self.growth.likely_bytes(now - since, self._client.distance_s) + spare_bytes
 
     async def _take(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         match found.step, found.head:

@@ -54,7 +54,11 @@ class Fleet:
         await asyncio.gather(*(self._supervise(member) for member, count in slots for _ in range(count)))
 
     def replace_disk(self, member: Member, source: Machine | None, *, must_join: bool) -> Machine:
-        member.machine.reboot()
+        if member.machine.cache:  # its neighbours go on
+            for node in member.machine.nodes:
+                node.crash()
+        else:
+            member.machine.reboot()
         member.disks += 1
         name, rate = f"{member.name}{member.disks}", self._rng.choice(_CLOCK_RATES)
         old = member.machine
