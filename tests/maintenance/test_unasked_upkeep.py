@@ -230,7 +230,8 @@ def test_the_pace_follows_the_size_of_the_fleet(awake, least_s, most_s):
 
 @virtual
 async def test_the_fleet_slows_its_polls_when_large_and_speeds_up_when_it_shrinks():
-    with World(tuning=replace(UNASKED, census_one_in=1, fleet_polls_per_s=8, census_period_s=20)) as world:
+    budgets = dict.fromkeys(["fleet_polls_per_s", "least_polls_per_s", "most_polls_per_s"], 8)
+    with World(tuning=replace(UNASKED, census_one_in=1, census_period_s=20, **budgets)) as world:
         nodes = [await world.start(f"f{n}") for n in range(32)]
         feeds = [node.spawn(anext(node.db.watch())) for node in nodes]
         await asyncio.sleep(120)

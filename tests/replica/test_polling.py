@@ -10,6 +10,8 @@ from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
+PACE_S = Tuning().quickest_poll_s
+
 
 async def requests_per_s(world, seconds, reading=()):
     before = world.bucket.count()
@@ -24,13 +26,13 @@ async def requests_per_s(world, seconds, reading=()):
 async def test_litestream_idle_checkouts_fit_a_budget_that_falls_under_throttling():
     with World() as world:
         nodes = [await world.start(f"m{n}", max_staleness=None) for n in range(20)]
-        assert 18 < await requests_per_s(world, 60, nodes) < 21.5
+        assert 18 < await requests_per_s(world, 60, nodes) * PACE_S < 21.5
         throttle = world.bucket.inject("slow_down")
         await requests_per_s(world, 30, nodes)
         assert await requests_per_s(world, 60, nodes) < 4
         world.bucket.heal(throttle)
-        assert max([await requests_per_s(world, 1, nodes) for _ in range(30)]) < 30
-        assert await requests_per_s(world, 10, nodes) > 18
+        assert max([await requests_per_s(world, 1, nodes) for _ in range(30)]) * PACE_S < 30
+        assert await requests_per_s(world, 10, nodes) * PACE_S > 18
         await asyncio.sleep(61)
         assert await requests_per_s(world, 300) < 1.6
 
@@ -53,7 +55,7 @@ async def test_an_idle_checkout_wakes_within_one_request():
 async def test_processes_that_share_a_checkout_share_its_polls():
     with World() as world:
         nodes = [await world.start("a") for _ in range(8)]
-        assert await requests_per_s(world, 50, nodes) < 3
+        assert await requests_per_s(world, 50, nodes) * PACE_S < 1.5
 
 
 @virtual

@@ -111,9 +111,11 @@ class Follower:
         self._woken.notify()
 
     async def _poll(self) -> None:
-        replica, before_s, self._tried_at = self._replica, self.pace_s, self._env.now()
+        replica, before_s, is_retry = self._replica, self.pace_s, self._is_retrying()
+        self._tried_at = self._env.now()
         self._read_pace()
-        self._sign()
+        if not is_retry:
+            self._sign()
         try:
             self._failures = 0 if await replica.poll_unasked(self._can_wait_out_a_burst()) else self._failures + 1
             self.error = None
@@ -122,6 +124,8 @@ class Follower:
                 logger.warning("cannot follow the log: %s", error)
             self.error, self._failures = error, 0
             replica.changed.notify()
+        if self._failures and not is_retry:
+            self._sign()  # so that the machine's next poller counts the failure
         # A fleet that learns a slower pace at one moment, or fails together, would go on polling together.
         spread = 0.5 if replica.slowdown() > 1 else 0.15 if self.pace_s > 1 else 0.03
         is_slower = self.pace_s > _NEW_PACE_FACTOR * before_s
@@ -154,10 +158,14 @@ class Follower:
         gap_s = self._interval_s * (max(1, self.pace_s) + stretch) if self._interval_s else self.pace_s + stretch
         return gap_s if self.is_awake else max(gap_s, self._env.tuning.idle_poll_s)
 
+    def _is_retrying(self) -> bool:
+        is_worth_it = self._replica.slowdown() == 1 and self.is_awake and self._replica.confirmed_at < self._tried_at
+        return 0 < self._failures <= len(_QUICK_RETRIES_S) and is_worth_it
+
     def _look_at(self) -> float:
         """When to decide again. If that time has come, it is time to poll."""
         replica, now, bulletin = self._replica, self._env.now(), self._replica.bulletin
-        if 0 < self._failures <= len(_QUICK_RETRIES_S) and replica.slowdown() == 1 and self.is_awake:
+        if self._is_retrying():
             return self._tried_at + _QUICK_RETRIES_S[self._failures - 1] * self._jitter
         if not bulletin or self.error or replica.is_damaged:
             gap_s, stamp = max(self._gap_s(), _NAP_S if self.error else 0), self._stamp()
@@ -166,17 +174,18 @@ class Follower:
         rota = bulletin.rota()
         is_second = rota.poller != bulletin.name and self._tried_at < rota.polled_at <= now
         if is_second and now - rota.polled_at < self._env.tuning.idle_poll_s:
-            replica.failures.share, self._failures = rota.failure_share, 0
+            replica.failures.share = rota.failure_share
             self._counted_pace_s, replica.may_have_new_pace = rota.pace_s, True
         gap_s = self._gap_s()
         nap_s, heard_at = max(gap_s, _NAP_S), max(self._tried_at, replica.confirmed_at)
         own_poll_s = max(_OWN_POLL_S, gap_s) if self._client.clock.is_settled else nap_s
         alone_at = min(heard_at + _UNHEARD_NAPS * nap_s, self._tried_at + own_poll_s * self._jitter)
+        after_s = gap_s * self._jitter + (2 * _GRACE_S if self._failures else 0)  # others may have better luck
         if replica.lacks_news or not is_second:
-            after_s = gap_s * self._jitter + (2 * _GRACE_S if self._failures else 0)  # others may have better luck
             return min(alone_at, (self._tried_at if replica.lacks_news else heard_at) + after_s)
-        due_at = min(alone_at, max(heard_at, rota.polled_at) + gap_s + _GRACE_S * self._jitter)
-        if due_at <= now or not self.is_awake:
+        grace_s = _GRACE_S * (3 if self._failures else 1)
+        due_at = min(alone_at, max(heard_at, rota.polled_at) + gap_s + grace_s * self._jitter)
+        if due_at <= now or self._failures or not self.is_awake:
             return due_at
         if rota.deputy != bulletin.name and now - _GRACE_S < rota.deputy_at < due_at + _GRACE_S:
             return max(due_at, min(alone_at, now + _NAP_S))

@@ -32,7 +32,7 @@ _REMEMBERED_ROUNDS = 32
 _LEAST_ANSWER_S = 0.1  # to wait for the reply to another process's poll
 _WORTH_KEEPING_BYTES = 4 << 10  # of a short reply
 _GAP_MISSES = 2
-_SPARE_BYTES = 8 << 10  # for polls that are few: those that somebody waits for, and those after a long gap
+_SPARE_BYTES = 16 << 10  # for polls that are few: those that somebody waits for, and those after a long gap
 _AWAITED_S, _SELDOM_S = 1.0, 5.0
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
@@ -137,7 +137,8 @@ class Replica:
             if (held := self._status()) is None:
                 return
             frames = newest_frames(header.position, news.frames, held.position.round)
-            if held.position.round > header.position.round:
+            is_outdated = news.heard_at < (held.confirmed_at or -math.inf)  # if it is ahead, the bucket went back
+            if is_outdated or held.position.round > header.position.round:
                 self.lacks_news = False
             elif leads_from(held.position, frames, header):
                 found = Finding(Step.APPLY if frames else Step.CONFIRM, header, frames, None)

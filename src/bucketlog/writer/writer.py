@@ -156,8 +156,10 @@ class Writer:
                 await self._work.wait(self._poster.next_poll_at - self._env.now())
         elif replica.head:
             await self._swap_own(replica.head, replica.etag)
-        if self._swaps.lost_races % _LOSSES_BETWEEN_RINGS == 1 and replica.header is header:
-            await self._post(header)
+        if self._swaps.lost_races % _LOSSES_BETWEEN_RINGS == 1 and (header := replica.header):
+            await self._pending.read_decisions(header.position)  # a poll may have ended during the swap
+            if replica.header is header and not self._would_stamp_an_old_lineage():
+                await self._post(header)
 
     def _should_post(self, header: HeadHeader) -> bool:
         """Whether another process has the role, seems to be at work, and will be quicker than a race."""

@@ -5,6 +5,7 @@ import itertools
 import shutil
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import Any
@@ -56,6 +57,8 @@ class FaultPhase:
                 self._fault("late_write", "inbox/", probability=0.3, seconds=self._ttl_s), 3
             ),
             "store restarted": self._restart_store,
+            "cache deleted": lambda: self._spoil_cache(None),
+            "cache damaged": lambda: self._spoil_cache(self._rng.choice((b"", b"?"))),
         }
 
     def run(self, until_s: float, gap_s: float) -> None:
@@ -155,6 +158,18 @@ class FaultPhase:
 
         self._busy.add(slot.index)
         self._later(seconds, undo)
+
+    def _spoil_cache(self, garbage: bytes | None) -> bool:
+        """Delete the cache that all the members share, or overwrite or cut each of its files about the log."""
+        cache = self._host.folder / "cache"
+        if garbage is None:
+            shutil.rmtree(cache, ignore_errors=True)
+            return True
+        for path in cache.glob("bucketlog/bucketlog-log/*"):
+            with suppress(OSError), path.open("r+b") as file:
+                file.seek(int(self._rng.random() * path.stat().st_size))
+                file.write(garbage) if garbage else file.truncate()
+        return True
 
     def _restart_store(self) -> bool:
         self._store.kill()

@@ -35,6 +35,7 @@ def test_mixed(runs):
     assert status == 0, text
     for fault in "store fault", "store restarted", "kill, then an old disk", "kill, then an empty disk", "pause":
         assert counted(f"fault: {fault}", text), text
+    assert counted("fault: cache deleted", text) and counted("fault: cache damaged", text), text
     assert "8 verified thoroughly, 0 needed repair" in text
 
 

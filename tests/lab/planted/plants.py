@@ -31,6 +31,7 @@ from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
+from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
@@ -38,6 +39,8 @@ from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage
+from bucketlog.replica.bulletin import Bulletin
+from bucketlog.replica.replica import Replica
 from bucketlog.resets.reset import Replacement
 from bucketlog.writer import doubts
 from bucketlog.writer.doubts import Doubts
@@ -224,6 +227,27 @@ async def a_failed_catch_up_answers_from_the_local_copy(sync, checkout):
 
 def empty_view(checkout):
     return LocalView(CopyStatus(genesis(checkout.store_id, bytes(8), 0), "", None), Tables([]))
+
+
+# A machine's cache
+
+
+@plant(Bulletin, "news", breaks=["stale read"], needs=["put", "get", "whole outage"])
+def news_is_dated_when_it_is_read(news, bulletin):
+    found, env = news(bulletin), bulletin._env
+    return found and replace(found, sent_at=env.now(), sent_wall=env.wall_time())
+
+
+@plant(Replica, "sync", breaks=["stale read"], needs=["put", "get"])
+async def news_from_before_a_read_makes_it_current(sync, replica, *, whole=False):
+    await replica.take_news()
+    if whole or replica.is_damaged or not (replica.bulletin and replica.header and replica.bulletin.news()):
+        await sync(replica, whole=whole)
+
+
+@plant(SharedRuns, "_once", breaks=["wrong read", "groundless error"], needs=["put many", "scan"])
+def a_shared_run_is_named_by_its_end_alone(once, runs, table_set, name, build):
+    return once(runs, table_set, name.split()[-1], build)
 
 
 # Writes

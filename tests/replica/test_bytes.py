@@ -1,0 +1,79 @@
+"""What a follower downloads, and a writer uploads, is in proportion to the change. Time here is virtual."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+
+
+def count_downloads(node):
+    sizes, get = [], node.bucket.get
+
+    async def counting(key, **options):
+        reply = await get(key, **options)
+        sizes.append(len(getattr(reply, "body", b"")))
+        return reply
+
+    node.bucket.get = counting
+    return sizes
+
+
+def log_bytes(world):
+    return HeadBytes(world.bucket.read("head")).header.position.log_bytes
+
+
+@pytest.mark.parametrize(
+    ("gap_s", "value_bytes", "distance_s", "poll_interval", "most_times"),
+    [(0.5, 200, 0.04, None, 2.5), (0.02, 8000, 0.2, None, 1.6), (0.02, 8000, 0.2, 3, 1.3), (0.5, 200, 0.04, 15, 1.3)],
+)
+@virtual
+async def test_a_follower_downloads_little_more_than_the_log(gap_s, value_bytes, distance_s, poll_interval, most_times):
+    with World(tuning=Tuning(upkeep_check_s=1e6), bucket=VirtualBucket(0, profile="s3")) as world:
+        world.bucket.distances_s["follower"] = distance_s
+        writer, random = await world.start("writer", follow=False), Random(0)
+        follower = await world.start("follower", poll_interval=poll_interval)
+        follower.spawn(anext(follower.db.watch("never")))
+        sizes = count_downloads(follower)
+        for _ in range(300):
+            await asyncio.sleep(random.expovariate(1 / gap_s))
+            saved = await writer.db.put("k", random.randbytes(random.randrange(value_bytes, 2 * value_bytes)).hex())
+        await asyncio.sleep(2 * (poll_interval or 1))
+        assert follower.db.position.commit == saved.commit
+        assert sum(sizes) < most_times * log_bytes(world)
+
+
+@pytest.mark.parametrize("meanwhile", [0, 1, 5, 40])
+@virtual
+async def test_a_gap_is_found_in_a_head_that_has_moved_on(meanwhile):
+    with World() as world:
+        writer, random = await world.start("writer", follow=False), Random(0)
+        follower = await world.start("follower", follow=False)
+        await follower.db.sync()
+
+        async def write(count):
+            for _ in range(count):
+                await writer.db.put(f"k{random.randrange(9)}", random.randbytes(3000).hex())
+
+        await write(12)
+        hold = world.bucket.inject("hold", "GET", "head", client="follower", skip=1, count=1)
+        syncing = follower.spawn(follower.db.sync())
+        await asyncio.sleep(0.05)
+        await write(meanwhile)
+        world.bucket.heal(hold)
+        assert hold.fired and (await syncing).commit >= 12
+        checkout_of(follower.db).check(thorough=True)
+
+
+@virtual
+async def test_a_fast_writer_does_not_upload_hundreds_of_rounds_with_each():
+    with World(bucket=VirtualBucket(0, latency_s=0.001)) as world:
+        writer, random = await world.start("writer", follow=False), Random(0)
+        for number in range(2000):
+            await writer.db.put(f"k{number}", random.randbytes(200).hex())
+        assert world.bucket.bytes["PUT"] < 90 * log_bytes(world)
