@@ -136,6 +136,7 @@ async def test_a_stale_read_takes_the_news_in_place_of_a_request():
         writer, _ = await neighbours(world, 1)
         world.machine("closed").beside(world.machine("m0"))
         closed = await world.start("closed", follow=False)
+        await closed.db.sync()
         await writer.db.put("k", 7)
         await asyncio.sleep(6)
         began = true_time()
@@ -157,7 +158,7 @@ async def test_a_poll_may_be_satisfied_by_a_neighbours():
             assert health.header.position.commit == saved.commit and health.confirmed_at > node.env.now() - 0.2
 
 
-@pytest.mark.parametrize("differs", ["endpoint", "url", "boot", "user"])
+@pytest.mark.parametrize("differs", ["endpoint", "url", "boot", "user", "nothing"])
 @virtual
 async def test_news_does_not_cross(differs):
     with World() as world:
@@ -166,16 +167,17 @@ async def test_news_does_not_cross(differs):
         await (first := await world.start("other")).run(first.db.close())
         copy = VirtualBucket(1)
         copy.objects = dict(world.bucket.objects)
-        await writer.db.put("k", 1)
-        await asyncio.sleep(6)
         other = world.machine("other").new_node()
         if differs == "boot":
             other.env.boot_id = lambda: "another boot, whose clock happens to agree"
-        elif differs != "user":
+        elif differs in ("endpoint", "url"):
             setattr(copy, differs, "s3://another/one")
         other.bucket = copy.client("other")
+        await (await other.open(follow=False)).sync()
+        await writer.db.put("k", 1)
+        await asyncio.sleep(6)
         with mock.patch.object(os, "getuid", return_value=os.getuid() + (differs == "user")):
-            assert not (await (await other.open(follow=False)).get("k")).exists
+            assert (await other.db.get("k")).exists == (differs == "nothing")
 
 
 @virtual

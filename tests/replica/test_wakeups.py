@@ -3,6 +3,9 @@
 import asyncio
 import os
 import shutil
+from pathlib import Path
+
+from waiting import until
 
 import bucketlog
 from bucketlog.wakeups import Wakeups
@@ -35,6 +38,7 @@ def test_a_checkout_that_seldom_polls_is_woken_by_a_neighbours_commit(url, tmp_p
     with bucketlog.open(tmp_path / "a", follow=False) as a, bucketlog.open(tmp_path / "b", poll_interval=3600) as b:
         positions = b.follow()
         next(positions)
+        until(lambda: list(Path(os.environ["XDG_CACHE_HOME"]).glob("bucketlog/bucketlog-listeners/*")))
         for number in range(3):
             commit = a.put("k", number).commit
             assert next(positions).commit == commit

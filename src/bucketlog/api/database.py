@@ -48,7 +48,6 @@ from bucketlog.protocol.documents import (
     require_message,
 )
 from bucketlog.protocol.frames import Decision
-from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Collection, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop

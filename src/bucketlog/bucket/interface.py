@@ -78,8 +78,8 @@ class Bucket(Protocol):
 
     url: str
 
-    def address(self) -> str | None:
-        """Tells this bucket from any that holds a copy under the same URL. None while its settings cannot be read."""
+    def address(self) -> str:
+        """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None

@@ -24,8 +24,8 @@ __all__ = [
     "LargeWrite",
     "LocalView",
     "Overtaken",
-    "Polling", "Stretch",
-    "uncounted_pace_s",
+    "Polling",
+    "Stretch",
     "as_errand",
     "borrowing_writes",
     "crowd_delay_s",
@@ -38,5 +38,6 @@ __all__ = [
     "read_part",
     "read_rounds",
     "read_segment",
+    "uncounted_pace_s",
     "write_ids",
 ]  # fmt: skip

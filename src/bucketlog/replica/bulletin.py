@@ -73,9 +73,9 @@ class Bulletin:
     def of(cls, client: BucketClient, files: SharedFiles, folder: Path, store_id: bytes) -> "Bulletin | None":
         """None if the machine has no usable cache."""
         env = client.env
-        if not (files.pool and (listeners := private_folder(env, LISTENERS)) and (address := client.bucket.address())):
+        if not (files.pool and (listeners := private_folder(env, LISTENERS))):
             return None
-        group = xxh3_128_hexdigest(pack((store_id, address, env.boot_id())))
+        group = xxh3_128_hexdigest(pack((store_id, client.bucket.address(), env.boot_id())))
         name = f"{xxh32_hexdigest(bytes(folder))}-{env.random.randbytes(8).hex()}"
         return cls(env, files, env.wakeups(listeners, group, name), group, name)
 

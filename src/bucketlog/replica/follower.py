@@ -88,12 +88,12 @@ class Follower:
             self.note_read()
 
     async def run(self) -> None:
-        replica, bulletin = self._replica, self._replica.bulletin
-        self._tried_at = self._env.now() - self._env.random.uniform(0, self._gap_s())
+        replica = self._replica
+        self._tried_at = self._env.now() - self._env.random.uniform(0, min(self._gap_s(), _NAP_S))
         try:
             while True:
                 self._is_woken = False
-                if bulletin:
+                if bulletin := replica.bulletin:
                     bulletin.listen(self._wake) if self.is_awake else bulletin.leave()
                     await replica.take_news()
                 if (wait_s := self._look_at() - self._env.now()) <= 0.001:
@@ -103,8 +103,8 @@ class Follower:
                     if not bulletin:
                         replica.changed.notify()  # another process may have advanced the copy
         finally:
-            if bulletin:
-                bulletin.leave()
+            if replica.bulletin:
+                replica.bulletin.leave()
 
     def _wake(self) -> None:
         self._is_woken = True
@@ -167,6 +167,8 @@ class Follower:
         replica, now, bulletin = self._replica, self._env.now(), self._replica.bulletin
         if self._is_retrying():
             return self._tried_at + _QUICK_RETRIES_S[self._failures - 1] * self._jitter
+        if not replica.last_confirmed and not self._failures and not self.error:
+            return self._tried_at + min(self._gap_s(), _NAP_S)  # the machine's news needs one reply of its own
         if not bulletin or self.error or replica.is_damaged:
             gap_s, stamp = max(self._gap_s(), _NAP_S if self.error else 0), self._stamp()
             grace_s = _GRACE_S + self._client.latency_s if stamp > replica.confirmed_at else 0  # another's poll

@@ -86,8 +86,13 @@ class Replica:
         self._awaited_at = -math.inf  # when somebody last waited for a poll
         self._latest: list[Frame] = []
 
-    @cached_property
+    @property
     def bulletin(self) -> Bulletin | None:
+        """Only a process that has read `head` itself knows which bucket it is talking to, and that it may."""
+        return self._bulletin if self.last_confirmed else None
+
+    @cached_property
+    def _bulletin(self) -> Bulletin | None:
         return Bulletin.of(self._client, self._local.files.shared, self._local.folder, self.store_id)
 
     async def sync(self, *, whole: bool = False) -> None:
@@ -244,7 +249,7 @@ class Replica:
         positions = held.position if held else None, seen.position if seen else None
         read = HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, wants_index=whole)
         etag = read.condition(held.etag if held else "", self.etag if self.head or not read.is_whole else "")
-        if seen is None and self.last_confirmed and self.bulletin:
+        if seen is None and self.bulletin:
             etag = None  # the machine's news needs a header
         length = HEADER_BYTES + (least_bytes or self._likely_bytes(self._env.now() if can_wait else self.confirmed_at))
         request = self._next_request()
