@@ -41,13 +41,14 @@ async def test_the_newest_are_the_last_of_the_whole_listing(seed):
     rng = random.Random(seed)
     with World(seed, Tuning(tail_changes=600, fold_min_tails=5)) as world:
         db = (await world.start("a")).db
-        for number in range(42):
+        for number in range(60):
             changes = {}
             for id in rng.sample(range(1500), 100):
                 changes |= some_changes(rng, str(id))
             await db._checkout.commit(Request(ledger.writes_of(changes)))
-            if number < 41:
-                db._checkout.compact()
+            if number >= 41 and db._checkout.view().tables.runs:  # when runs are folded is drawn at random
+                break
+            db._checkout.compact()
         view = db._checkout.view()
         assert view.tables.parts and view.tables.runs and view.layers
         everything = await db.jobs.list()

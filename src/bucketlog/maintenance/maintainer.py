@@ -24,6 +24,7 @@ from bucketlog.tasks import stop
 from bucketlog.tuning import Tuning
 
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
+_LARGE_FLEET_POWER = 4
 _LOOK_AFTER_ROUNDS = 64
 _LONGEST_REST_S = 3600.0
 _LARGEST_CROWD = 10_000
@@ -85,7 +86,9 @@ class Maintainer:
     def _has_moved_far(self, before: Position, now: Position) -> bool:
         """Polls read only the front of `head`, which does not show what is due."""
         segments = (now.log_bytes - before.log_bytes) / self._tuning.seal_bytes
-        return max(segments, (now.round - before.round) / _LOOK_AFTER_ROUNDS / 2) >= self._look_after
+        is_large_fleet = self._checkout.health.pace_s > self._tuning.quickest_poll_s  # a few of it are enough to look
+        look_after = self._look_after**_LARGE_FLEET_POWER if is_large_fleet else self._look_after
+        return max(segments, (now.round - before.round) / _LOOK_AFTER_ROUNDS / 2) >= look_after
 
     def _wait_for_others(self, is_due: bool) -> None:
         longest_s = self._tuning.upkeep_stagger_s

@@ -5,13 +5,14 @@ from collections import deque
 
 from bucketlog.protocol.position import Position
 
-HEADER_BYTES = 256  # enough for any header
+HEADER_BYTES = 224  # enough for nearly any header
 
 _FIRST_ROUND_BYTES = 1024
+_MOST_ROUND_BYTES = 4 << 10
 _REMEMBERED_ROUNDS = 15
-_GROWTH_HALF_LIFE_S = 0.4
-_MARGIN = 1.2
-_SPARE_ROUNDS, _FAR_SPARE_ROUNDS = 1.3, 2.4
+_GROWTH_HALF_LIFE_S = 0.25
+_MARGIN = 1.25
+_LEAST_ROUNDS, _FAR_LEAST_ROUNDS = 2.2, 3.2  # a quiet log's commits come in ones and twos, and seldom threes
 _FAR_S = 0.12
 _PREDICTABLE_S = 1.5  # after a longer gap, asking twice costs less than guessing
 _TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
@@ -33,17 +34,18 @@ class Growth:
         if sent_at < before_at or position.round < before.round:
             return
         self._last, elapsed_s = (position, sent_at), sent_at - before_at
-        self._bytes_per_s *= 0.5 ** (elapsed_s / _GROWTH_HALF_LIFE_S)
+        grown = position.log_bytes - before.log_bytes
         if rounds := position.round - before.round:
-            grown = position.log_bytes - before.log_bytes
-            self._round_sizes.append(grown / rounds)
-            self._bytes_per_s = max(self._bytes_per_s, grown / max(0.2, elapsed_s))
+            self._round_sizes.append(min(_MOST_ROUND_BYTES, grown / rounds))
+        latest = grown / max(0.2, elapsed_s)
+        self._bytes_per_s = latest + max(0, self._bytes_per_s - latest) * 0.5 ** (elapsed_s / _GROWTH_HALF_LIFE_S)
 
     def likely_bytes(self, elapsed_s: float, distance_s: float) -> int:
         """Seldom less than the log gains in that time. Far from the bucket, a second request costs more."""
-        spare_rounds = _FAR_SPARE_ROUNDS if distance_s > _FAR_S else _SPARE_ROUNDS
-        expected = self._bytes_per_s * min(max(0, elapsed_s), _PREDICTABLE_S)
-        return int(_MARGIN * expected + spare_rounds * sorted(self._round_sizes)[(len(self._round_sizes) - 1) // 2])
+        round_bytes = sorted(self._round_sizes)[(len(self._round_sizes) - 1) // 3]
+        least = round_bytes * (_FAR_LEAST_ROUNDS if distance_s > _FAR_S else _LEAST_ROUNDS)
+        expected = _MARGIN * self._bytes_per_s * min(max(0, elapsed_s), _PREDICTABLE_S)
+        return int(expected + round_bytes if expected > 1.5 * least else least)
 
 
 class Failures:

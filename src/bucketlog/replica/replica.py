@@ -32,6 +32,8 @@ _REMEMBERED_ROUNDS = 32
 _LEAST_ANSWER_S = 0.1  # to wait for the reply to another process's poll
 _WORTH_KEEPING_BYTES = 4 << 10  # of a short reply
 _GAP_MISSES = 2
+_GLANCE_BYTES, _COSTLY_BYTES = 2 << 10, 32 << 10
+_FULL_LINK_FACTOR = 1.2
 _SPARE_BYTES = 16 << 10  # for polls that are few: those that somebody waits for, and those after a long gap
 _AWAITED_S, _SELDOM_S = 1.0, 5.0
 
@@ -251,7 +253,7 @@ class Replica:
         etag = read.condition(held.etag if held else "", self.etag if self.head or not read.is_whole else "")
         if seen is None and self.bulletin:
             etag = None  # the machine's news needs a header
-        length = HEADER_BYTES + (least_bytes or self._likely_bytes(self._env.now() if can_wait else self.confirmed_at))
+        length = least_bytes or self._first_guess(can_wait)
         request = self._next_request()
         reply = await self._get(unless_etag=etag, length=None if read.is_whole else length)
         if isinstance(reply, NotModified) and held and etag:
@@ -299,6 +301,12 @@ class Replica:
     async def _get(self, **options: Any) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, names.HEAD, **options)
         return await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+
+    def _first_guess(self, can_wait: bool) -> int:
+        """On a link that is full, a glance at the header costs less than a wrong guess."""
+        guess = self._likely_bytes(self.confirmed_at)
+        is_link_full = self._client.latency_s > _FULL_LINK_FACTOR * self._client.distance_s + _LEAST_ANSWER_S
+        return HEADER_BYTES + (_GLANCE_BYTES if can_wait or (is_link_full and guess > _COSTLY_BYTES) else guess)
 
     def _likely_bytes(self, since: float) -> int:
         now = self._env.now()
