@@ -259,7 +259,7 @@ class Writer:
         swapper = Swapper(
             id=self._id,
             distance_s=self._client.distance_s,
-            is_staying=self.is_staying,
+            is_staying=self.is_staying and not agenda.large,  # it will be busy taking its own write in
             is_on_a_run=is_on_a_run,
             has_posted=has_posted,
             others=max(heard is not None, len(posted) - len(writes) * has_posted),
