@@ -104,3 +104,19 @@ async def test_a_jobs_holder_that_alone_is_gone_is_replaced_within_the_ttl_and_f
         world.bucket.inject("outage", client="a") if end == "cut off" else getattr(a, end)()
         await asyncio.sleep(TTL + 5)
         assert await open_names(b) == []
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize(("failing", "is_replaced"), [(0.5, True), (0.9, False)])
+@virtual
+async def test_a_lone_watcher_holds_back_only_if_holders_could_not_get_through(failing, is_replaced, seed):
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        a, b = await world.start("a"), await world.start("b")
+        (watcher,) = await start_watchers(world, 1)
+        await take_job(a)
+        await asyncio.sleep(10)
+        world.bucket.inject("slow_down", probability=failing, client=watcher.name)
+        await asyncio.sleep(30 + seed % 10)
+        a.crash()
+        await asyncio.sleep(TTL + 15 if is_replaced else 4 * TTL)
+        assert await open_names(b) == ([] if is_replaced else ["job/j"])

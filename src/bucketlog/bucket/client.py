@@ -23,6 +23,7 @@ _REMEMBERED_KEYS = 10_000
 _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behind a timeout
 _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
+_LONGEST_PAUSE_S = 4.0
 _DELETE_BATCH_KEYS = 1000
 _DISTANCE_SAMPLES = 12
 
@@ -77,12 +78,12 @@ class Retry:
     def reset(self) -> None:
         self.failures = 0
 
-    def next_pause_s(self, first_s: float = 0.05, longest_s: float = 4.0) -> float:
+    def next_pause_s(self, first_s: float = 0.05, longest_s: float = _LONGEST_PAUSE_S) -> float:
         """Count a failure, for a caller that has its own way to wait."""
         self.failures += 1
         return min(longest_s, first_s * 2.0 ** min(self.failures - 1, 20)) * self._env.random.uniform(0.5, 1.0)
 
-    async def pause(self, first_s: float = 0.05, longest_s: float = 4.0) -> None:
+    async def pause(self, first_s: float = 0.05, longest_s: float = _LONGEST_PAUSE_S) -> None:
         await asyncio.sleep(self.next_pause_s(first_s, longest_s))
 
 
@@ -171,6 +172,7 @@ class BucketClient:
         deadline: Deadline,
         accept: Callable[[Unknown], bool] = lambda _: False,
         what: str = "reach the bucket",
+        longest_pause_s: float = _LONGEST_PAUSE_S,
     ) -> T | Unknown:
         """Repeat `request`, which is given its timeout, until it gives evidence or a failure that `accept` allows.
 
@@ -183,14 +185,22 @@ class BucketClient:
             self.note_failure(what, answer)
             if not deadline.left_s() or denials.are_lasting:
                 return answer
-            await asyncio.sleep(min(retry.next_pause_s(), deadline.left_s()))
+            await asyncio.sleep(min(retry.next_pause_s(longest_s=longest_pause_s), deadline.left_s()))
         self.allowed.add(action)
         return answer
 
-    async def until_answered(self, action: Action, what: str, attempt: Callable[[], Awaitable[T | Unknown]]) -> T:
+    async def until_answered(
+        self,
+        action: Action,
+        what: str,
+        attempt: Callable[[], Awaitable[T | Unknown]],
+        longest_pause_s: float = _LONGEST_PAUSE_S,
+    ) -> T:
         """Evidence, or `Unavailable` once patience has run out."""
         deadline = Deadline(self.env, self.patience_s)
-        answer: T | Unknown = await self.ask(action, lambda _: attempt(), deadline, what=what)
+        answer: T | Unknown = await self.ask(
+            action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
+        )
         if isinstance(answer, Unknown):
             raise self.unavailable(what)
         return answer
@@ -260,11 +270,13 @@ class BucketClient:
             return Unknown(Hint.FAILED, "the listing does not advance")  # or it would be followed for ever
         return page
 
-    async def pages(self, prefix: str, after: str = "") -> AsyncIterator[list[Listed]]:
+    async def pages(
+        self, prefix: str, after: str = "", longest_pause_s: float = _LONGEST_PAUSE_S
+    ) -> AsyncIterator[list[Listed]]:
         token: str | None = None
         while True:
             attempt = partial(self.page, prefix, after, token, REQUEST_TIMEOUT_S)
-            page = await self.until_answered(Action.LIST, f"list {self.bucket.url}/{prefix}", attempt)
+            page = await self.until_answered(Action.LIST, f"list {self.bucket.url}/{prefix}", attempt, longest_pause_s)
             yield page.entries
             if (token := page.next_token) is None:
                 return

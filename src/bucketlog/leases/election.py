@@ -9,7 +9,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Retry
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
@@ -45,6 +45,7 @@ class SweeperElection:
         self._rank = checkout.env.random.random()
         self._place: float | None = None  # in line; None while seated or asking for a seat
         self._retry = Retry(checkout.env)
+        self._last_read: tuple[list[_Seat], str] = [], CREATE
         self.is_seated = False
         self.was_failing = False  # just before its last check
         self.first_check_s = self._rank * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
@@ -68,16 +69,20 @@ class SweeperElection:
         usual_s = _REFRESH_S if self._place is None else min(_LONGEST_CHECK_S, self._place * _CHECK_S_PER_PLACE)
         return usual_s * self._env.random.uniform(0.8, 1.2)
 
-    async def rewrite(self) -> None:
-        """Write the seats back as they are, to see that writes work. Raises `Unavailable` if they keep failing."""
-        client = self._checkout.client
-        seats, etag = await client.until_answered(Action.READ, "read the watchers' seats", self._read)
+    async def can_read(self) -> bool:
+        if isinstance(found := await self._read(), Unknown):
+            self._checkout.client.note_failure("read the watchers' seats", found)
+            return False
+        self._last_read = found
+        return True
 
-        async def write() -> Stored | Unknown | None:
-            reply = await self._write(seats, etag)
-            return None if isinstance(reply, Unknown) and reply.hint is Hint.RACED else reply  # another's write worked
-
-        await client.until_answered(Action.WRITE, "write the watchers' seats", write)
+    async def can_write(self) -> bool:
+        """Write the seats back as `can_read` found them. A lost race shows that another's write worked."""
+        reply = await self._write(*self._last_read)
+        if isinstance(reply, Unknown) and reply.hint is not Hint.RACED:
+            self._checkout.client.note_failure("write the watchers' seats", reply)
+            return False
+        return True
 
     async def _read(self) -> tuple[list[_Seat], str] | Unknown:
         reply = await self._checkout.client.get(WATCHERS)

@@ -20,6 +20,8 @@ from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, 
 from bucketlog.protocol.names import HEARTBEATS, round_of
 from bucketlog.protocol.records import State, version_of
 
+_LONGEST_PAUSE_S = 0.25  # watchers are few, and one whose listing is slow must take that for an outage
+
 
 class Sighting(Struct, frozen=True, array_like=True, gc=False):
     key: bytes  # the record that it is about,
@@ -175,7 +177,8 @@ class Survey(Struct):
 
 async def survey(checkout: Checkout, observations: Observations) -> Survey:
     """Raises unless the listing is complete. A heartbeat that it lacks leaves what was observed as it is."""
-    listed = {entry.key: entry for entry in await checkout.client.listing(HEARTBEATS)}
+    pages = checkout.client.pages(HEARTBEATS, longest_pause_s=_LONGEST_PAUSE_S)
+    listed = {entry.key: entry async for page in pages for entry in page}
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
     revoked_size = Heartbeat(checkout, grants[0]).revoked_size if grants else 0
     seem_revoked = []

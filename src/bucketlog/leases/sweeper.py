@@ -2,11 +2,11 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Final
 
-from bucketlog.bucket.client import logger
+from bucketlog.bucket.client import Deadline, logger
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases import grants
@@ -15,7 +15,7 @@ from bucketlog.leases.expiry import Liveness, Observations, examine, revoke, sur
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, RECOVERY, Grant
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import version_of
-from bucketlog.tasks import stop
+from bucketlog.tasks import run_all, stop
 
 ExpiryHook = Callable[[LocalView, Grant], Request | None]
 
@@ -29,6 +29,8 @@ _SHORTEST_REPRIEVE_S: Final = 15.0
 _AFTER_A_RETURN_S: Final = 10.0  # while holders are still coming back, the rest are waited for
 _LONGEST_RETURN_S: Final = 300.0
 _TICK_S: Final = 0.25
+_TEST_PAUSE_S: Final = 0.1
+_MOST_OWED: Final = 12
 
 
 async def delete_dead_heartbeats(checkout: Checkout) -> int:
@@ -119,11 +121,23 @@ class Reprieve:
 
     async def _use_bucket(self, after_a_lapse: bool) -> None:
         checkout = self._checkout
-        await self._election.rewrite()
-        position = await checkout.sync()
+
+        async def write() -> None:
+            await self._until_reliable(self._election.can_read)
+            await self._until_reliable(self._election.can_write)
+
+        await run_all([write(), self._until_reliable(checkout.poll)])
         if after_a_lapse:
             # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
-            await checkout.outcome(new_id(position.round, 1, self._env.random))
+            await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
+
+    async def _until_reliable(self, works: Callable[[], Awaitable[bool]]) -> None:
+        """A success makes up for two failures. So it soon ends if holders get through, and lasts if most tries fail."""
+        owed, deadline = 0, Deadline(self._env, self._checkout.timeout_s)
+        while (owed := owed - 2 if await works() else min(owed + 1, _MOST_OWED)) > 0:
+            if not deadline.left_s():
+                raise self._checkout.client.unavailable("test the bucket")
+            await asyncio.sleep(self._env.random.uniform(0.5, 1) * _TEST_PAUSE_S)
 
     def _lapse_left_s(self, grant: Grant) -> float:
         ended_at = max((end for end, length_s in self._lapses if length_s > _trouble_s(grant)), default=-math.inf)
@@ -218,6 +232,7 @@ class Sweeper:
         for grant in found.grants:
             if (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
                 self._begin_expiry(grant, grant.token in revoked, reprieve)
+                left_s = _SHORTEST_SWEEP_S  # in case that fails
             waits_s += left_s, reprieve.overdue_in_s(grant)
         if (recovery := version_of(found.view, RECOVERY)) and observations.recovery_left_s(recovery) <= 0:
             await self._checkout.commit(grants.ending_recovery(recovery))
