@@ -77,6 +77,23 @@ made 16 requests a second. A sweeper that knows its place now keeps its pace, an
 After a 60 s outage, all 1,400 holders had stopped within the TTL, and their grants were closed 0.5 to 30.7 s after it
 ended. The late ones renewed after the last listing that worked, so their wait began again.
 
+## Waiting in line
+
+A waiter polls about once a second, and a holder that takes its lease again at once leaves it free for a tenth of that.
+In `bench relock` a waiter was passed over up to 17 times, and waited 4.5 s at worst.
+
+| Option | Why or why not |
+|---|---|
+| A holder pauses before it takes the same lease again | Not built. It slows every loop that has no rival, and two such holders still keep a third out. |
+| The release hands the lease to a waiter | Not built. A dead waiter would then hold it for a TTL, and a deadline must count from the holder's own send. |
+| A ticket only for a waiter that has been passed over | Not built. It saves a commit, but gives no order that could be stated. |
+| **A ticket in the log for every waiter** | Chosen. The grant's commit deletes it, so a wait costs one commit more. |
+
+The waiter is now passed over at most 3 times, all before its ticket has landed, and waits 1.5 s at worst. The lease
+stands free while the first in line notices, so that run had 180 turns in a minute where it had 227. Tickets have no
+heartbeat: whoever sees a free lease left for a poll and 3 s removes those ahead, and a waiter that was only slow takes
+a new ticket.
+
 ## Killing a command when its parent cannot
 
 That has [an entry of its own](containing-processes.md).

@@ -92,6 +92,28 @@ The profile is flat. We suspect cache misses, from visiting Python objects in so
   commits a second. It proves little: members used 8.5 of the 31 busy cores, so other work probably shared the machine,
   and the first collapse was prolonged by a livelock among combiners that was fixed separately.
 
+## Queues, scans and large values
+
+| Work | Before | Now | At ten times the size |
+|---|---|---|---|
+| `scan(limit=1)` on a short queue, over 381,000 pops | rising to 100 ms | 1 to 7 ms | 1 to 9 ms |
+| 2,000 scans in one transaction | 5.9 s | 0.17 s | 1.6 s |
+| A transaction that scans 3 million records | 743 MB | 35 MB | 36 MB |
+| A writer after 200 puts of 4 MB | 660 to 790 MB | 240 MB | 280 to 430 MB throughout |
+
+**Deletions.** Runs kept one for every record that had come and gone, until the next fold. Looking each up in the older
+tables, as is done for leases and jobs, would cost a block for every scattered deletion. So only a stretch of 64 or
+more is tested, by reading no more of the older tables than it has keys. What remains above is the tail. A long queue's
+deletions do hide records, so a process remembers where they end, and passes them once for each new run.
+
+**A transaction's scan** walked all of its writes, and held its whole answer. It now counts the range for its
+precondition, and reads it again as the caller asks. Counting only what the caller reads would save that pass, but a
+scan that is left half read would no longer guard its range.
+
+**Large values.** *Wrong guess:* that something held on to them. Python held 80 MB, and glibc the rest, in an arena for
+each thread. One arena left 235 MB and a fixed `mmap` threshold 127 MB, but those are the host program's settings. A
+compaction of large values now ends with `malloc_trim`, which changes no setting.
+
 ## The machine's cache
 
 Parts are named by their checksum and shared by hard links, so a second checkout takes almost no disk until it

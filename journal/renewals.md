@@ -63,3 +63,28 @@ nothing while all are on time. With 40 jobs and a second runner watching, on rea
 |---|---|---|
 | 21 s | 27 | 0 |
 | 25 s | 40 | 0 |
+
+### A bucket that fails half of the time
+
+Holders get through that easily, since they try about 45 times before a deadline. But the watcher's requests backed off
+to 4 s like any others, so eight failures in a row passed for an outage. Only shortening the pauses was not tried: it would
+also let a watcher through at 80%, where a large fleet's holders begin to lose leases. So the test now goes on, about
+eight times a second, until successes have made up for the failures at one for two. That ends at once below two thirds,
+and lasts above. *Wrong guess:* that the test was the whole cause. Most false outages came from the listing.
+
+In virtual time on the `s3` profile, with one dead holder at TTL 30 s and 60 seeds a cell:
+
+| The watchers' requests that fail | Watchers | Before | The new test | Also quick retries of listings and revocations (chosen) |
+|---|---|---|---|---|
+| Half: takeover at p90, and at worst | 1 | 74 s, 109 s | 49 s, 92 s | 36 s, 44 s |
+| | 3 | 33 s, 39 s | 33 s, 35 s | 32 s, 34 s |
+| 80% of writes: runs that did not hold back | 3 | 25 | 2 | 1 |
+
+## Ten thousand leases in one process
+
+With commits in line behind one another all were granted, and yet only 1,574 were kept to the end. Renewals that were
+granted together fell due together, overtook one another and drew 9,244 refusals from the bucket. Each release also
+searched every write under way for borrowers of its fence. Now 200 renewals and 64 deletions are under way at most, and only
+writes that have borrowed a fence are listed. A hung renewal gives up its place when it is overtaken. One run of
+`bench many-leases` then kept all 10,000, with no refusal, in 204 MB. It took most of a core, so that is near one
+process's limit at the default TTL.
