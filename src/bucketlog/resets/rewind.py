@@ -2,11 +2,10 @@
 
 import threading
 from collections.abc import Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 
 from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken, read_rounds
-from bucketlog.errors import Corrupt
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
 from bucketlog.local.merge import select
@@ -31,20 +30,19 @@ async def rewind(
         return [part for part in parts if part.ref.first < SYSTEM], snapshot_for(head, to)
 
     users, lender = await replanning(checkout, users_parts)
-    tries = 0
-    while True:
+
+    async def attempt() -> Decision:
         _, view = await current(checkout)
-        try:
-            system = await in_thread(checkout, partial(_system_parts, checkout, view))
-            if dependents:
-                await replanning(checkout, partial(_note_undone, checkout, dependents, to))
-            records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
-            return await Reset(checkout, records, message).commit(fences, [lender])
-        except (Overtaken, Corrupt) as error:
-            if isinstance(error, Corrupt):
-                checkout.note_damage(error)
-            if (tries := tries + 1) == _TRIES:
-                raise
+        system = await in_thread(checkout, partial(_system_parts, checkout, view))
+        if dependents:
+            await replanning(checkout, partial(_note_undone, checkout, dependents, to))
+        records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
+        return await Reset(checkout, records, message).commit(fences, [lender])
+
+    for _ in range(_TRIES - 1):
+        with suppress(Overtaken):
+            return await checkout.repairing(attempt)
+    return await checkout.repairing(attempt)
 
 
 async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:

@@ -8,7 +8,7 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken
-from bucketlog.errors import Conflict, Corrupt, DiskError
+from bucketlog.errors import Conflict, DiskError
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
@@ -52,7 +52,9 @@ class Landing:
         checkout, builds = self._checkout, 0
         lineage = (await checkout.sync()).lineage
         await self._recall_uploads(lineage)
-        while True:
+
+        async def attempt() -> Decision:
+            nonlocal builds
             _, view = await current(checkout)
             if view.position.lineage != lineage:
                 raise Conflict("The store was rewound or recovered, so nothing was imported. Run the import again.")
@@ -61,15 +63,13 @@ class Landing:
                 builds += 1
                 records = records or await self._build(view)
                 return await Reset(checkout, records, message, self._note_progress, self._uploads.keys).commit(fences)
-            except Corrupt as error:
-                checkout.note_damage(error)
-                if builds > 1:
-                    raise
-            except Overtaken:
-                if builds == _BUILDS:
-                    raise
             finally:
                 self._note_uploads()
+
+        for _ in range(_BUILDS - 1):
+            with suppress(Overtaken):
+                return await checkout.repairing(attempt)
+        return await checkout.repairing(attempt)
 
     async def _build(self, view: LocalView) -> Replacement:
         parts = await parts_of(self._checkout, view, self._runs)
