@@ -141,7 +141,9 @@ class Exchange:
         for armed in self._faults:
             while armed.fault.kind == "stall_key" and request.key in armed.occupied:
                 await asyncio.sleep(0.01)
-        if request.kind != "PUT" or not (armed_now := self._strike(("overlap", "stall_key"))):
+        is_conditional = "if-match" in request.headers or "if-none-match" in request.headers
+        kinds = ("overlap", "stall_key") if is_conditional else ("stall_key",)
+        if request.kind != "PUT" or not (armed_now := self._strike(kinds)):
             return None
         rivals = armed_now.occupied.setdefault(request.key, [])
         rivals.append(request)
