@@ -18,7 +18,9 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | **Storage** | | |
-| [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). |
+| [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
+| [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |
+| [Other settings, policies and servers](other-servers.md) | botocore's part, `--sse`, Ceph, SeaweedFS and 409 | |
 | [Replicated sites](replicated-sites.md) | Why they are refused | |
 | [The local copy](local-copy.md) | The tail, runs and parts | A full disk and lost unsynced writes were later tested, [from outside](promise-check.md) and on [many machines](many-machines.md). |
 | [Replay or restore](replay-or-restore.md) | How a checkout catches up | |
