@@ -15,6 +15,7 @@ from bucketlog import errors
 from bucketlog.bucket.doctor import Severity, diagnose
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment
 from bucketlog_lab.store import Fault
 
@@ -190,3 +191,14 @@ def test_a_bucket_with_object_lock(minio, folders):
     rule = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}}
     client.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=rule)
     race(checkouts(f"s3://{bucket}/log", folders, 2), 3)
+
+
+@pytest.mark.parametrize(("own", "expected"), [(None, Traits("AES256")), (b"{}", Traits())])
+async def test_a_copy_takes_only_its_origins_encryption_unless_it_has_traits(store, url, own, expected):
+    store.write(f"{url}/a/traits", b'{"sse": "AES256", "bare_etags": true}')
+    if own:
+        store.write(f"{url}/b/traits", own)
+    origin, copy = S3Bucket(f"{url}/a", Environment()), S3Bucket(f"{url}/b", Environment())
+    copy.traits.origin = origin.traits
+    assert await copy.traits.get(30) == expected
+    await asyncio.gather(origin.close(), copy.close())

@@ -41,6 +41,7 @@ class S3Bucket:
     """Belongs to one event loop. Constructing it checks the URL and the variables, and does no I/O.
 
     Trouble that takes I/O to find, such as having no credentials, is an `Unknown` from each request.
+    The first PUT reads the place's `traits` beforehand, unless a checkout's note has given them.
     """
 
     def __init__(self, url: str, env: Environment, environ: Mapping[str, str] | None = None) -> None:

@@ -59,7 +59,9 @@ class TraitSource:
         self._bucket = bucket
         self._env = env
         self.known: Traits | None = None
-        self.origin: TraitSource | None = None  # whose traits a new copy of a store takes, if it has none of its own
+        self.origin: TraitSource | None = (
+            None  # whose encryption a new copy of a store takes, if it has none of its own
+        )
         self._is_chosen = self._is_doubted = False
         self._read_at = -math.inf
         self._note: Path | None = None
@@ -89,6 +91,7 @@ class TraitSource:
         found = await self._read(timeout_s)
         if found is None and self.known is None and self.origin is not None:
             found = await self.origin.get(timeout_s)
+            found = found if isinstance(found, Unknown) else replace(found, bare_etags=False)  # it is another server's
         if isinstance(found, Unknown):
             return self.known or replace(found, hint=found.hint if found.hint is Hint.DENIED else Hint.UNSENT)
         self.known, self._is_doubted, self._read_at = found or self.known or Traits(), False, self._env.now()
