@@ -112,3 +112,22 @@ async def test_a_very_large_fleets_follower_waits_out_a_burst_but_not_for_ever()
             shown.append(follower.db.position.commit)
         assert 3 <= len(set(shown)) <= 5  # nine polls
         assert (await follower.db.sync()).commit > shown[-1]
+
+
+@virtual
+async def test_polls_quicken_for_a_peak_but_not_for_a_load_that_lasts():
+    with World() as world:
+        writer, follower = await world.start("writer", follow=False), await world.start("follower")
+        follower.spawn(anext(follower.db.watch("never")))
+
+        async def polls_per_pace(seconds):
+            before, began = world.bucket.count("GET", "head", "follower"), follower.env.now()
+            while follower.env.now() < began + seconds:
+                await writer.db.put("k", 1)
+                await asyncio.sleep(0.02)
+            return (world.bucket.count("GET", "head", "follower") - before) / seconds * PACE_S
+
+        await asyncio.sleep(5)
+        assert await polls_per_pace(4) > 1.7
+        await polls_per_pace(25)
+        assert await polls_per_pace(20) < 1.15

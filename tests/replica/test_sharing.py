@@ -256,3 +256,16 @@ async def test_the_log_is_sorted_once_even_by_checkouts_that_began_apart():
                 await asyncio.sleep(1)
         assert 20 <= sorts.call_count < 50  # apart, each would sort 25 times
         assert not any([(await node.db.verify()).repaired for node in nodes])
+
+
+@virtual
+async def test_a_checkout_that_turns_to_another_bucket_takes_no_more_news_of_the_first():
+    with World() as world:
+        writer, (_, moved) = await neighbours(world, 2)
+        copy = VirtualBucket(1, url="s3://another/one")
+        copy.objects = dict(world.bucket.objects)
+        checkout_of(moved.db).client.bucket = copy.client("m1")
+        for number in range(5):
+            await writer.db.put("k", number)
+            await asyncio.sleep(1)
+        assert moved.db.position.commit == 0 and copy.count("GET", "head") > 10

@@ -23,6 +23,7 @@ from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal
 
 _QUICK_RETRIES_S = 0.03, 0.15
+_HOT_FACTOR = 2
 _GRACE_S = 0.06  # how late a poll may be before another process sends it
 _NAP_S = 1.0
 _UNHEARD_NAPS = 3  # then a process polls, whatever the rota says
@@ -90,21 +91,17 @@ class Follower:
     async def run(self) -> None:
         replica = self._replica
         self._tried_at = self._env.now() - self._env.random.uniform(0, min(self._gap_s(), _NAP_S))
-        try:
-            while True:
-                self._is_woken = False
-                if bulletin := replica.bulletin:
-                    bulletin.listen(self._wake) if self.is_awake else bulletin.leave()
-                    await replica.take_news()
-                if (wait_s := self._look_at() - self._env.now()) <= 0.001:
-                    await self._poll()
-                elif not self._is_woken:
-                    await self._woken.wait(wait_s)
-                    if not bulletin:
-                        replica.changed.notify()  # another process may have advanced the copy
-        finally:
-            if replica.bulletin:
-                replica.bulletin.leave()
+        while True:
+            self._is_woken = False
+            if bulletin := replica.bulletin:
+                bulletin.listen(self._wake) if self.is_awake else bulletin.leave()
+                await replica.take_news()
+            if (wait_s := self._look_at() - self._env.now()) <= 0.001:
+                await self._poll()
+            elif not self._is_woken:
+                await self._woken.wait(wait_s)
+                if not bulletin:
+                    replica.changed.notify()  # another process may have advanced the copy
 
     def _wake(self) -> None:
         self._is_woken = True
@@ -155,8 +152,11 @@ class Follower:
     def _gap_s(self) -> float:
         """Between polls, as this process wants them."""
         stretch = self._replica.slowdown() - 1
-        gap_s = self._interval_s * (max(1, self.pace_s) + stretch) if self._interval_s else self.pace_s + stretch
+        gap_s = self._interval_s * (max(1, self.pace_s) + stretch) if self._interval_s else self._hot_pace_s() + stretch
         return gap_s if self.is_awake else max(gap_s, self._env.tuning.idle_poll_s)
+
+    def _hot_pace_s(self) -> float:
+        return self.pace_s / _HOT_FACTOR if self._replica.heat.is_hot(self._env.now()) else self.pace_s
 
     def _is_retrying(self) -> bool:
         is_worth_it = self._replica.slowdown() == 1 and self.is_awake and self._replica.confirmed_at < self._tried_at

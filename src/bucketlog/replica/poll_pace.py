@@ -15,6 +15,10 @@ _MARGIN = 1.25
 _LEAST_ROUNDS, _FAR_LEAST_ROUNDS = 2.2, 3.2  # a quiet log's commits come in ones and twos, and seldom threes
 _FAR_S = 0.12
 _PREDICTABLE_S = 1.5  # after a longer gap, asking twice costs less than guessing
+_SHORTEST_SAMPLE_S = 0.15
+_HOT_PER_S, _BURST_PER_S = 13, 250
+_HOT_TIMES_USUAL, _USUAL_S = 4, 60.0
+_HOT_S = 0.7
 _TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
 _GREATEST_SLOWDOWN = 8.0
 _INDEPENDENT_POLLS_S = 0.25
@@ -46,6 +50,32 @@ class Growth:
         least = round_bytes * (_FAR_LEAST_ROUNDS if distance_s > _FAR_S else _LEAST_ROUNDS)
         expected = _MARGIN * self._bytes_per_s * min(max(0, elapsed_s), _PREDICTABLE_S)
         return int(expected + round_bytes if expected > 1.5 * least else least)
+
+
+class Heat:
+    """Whether commits have suddenly become frequent. Many then wait for each poll, so an early one is worth more.
+
+    A rate counts only if it is several times the last minute's, which bounds the share of the time that is hot.
+    """
+
+    def __init__(self) -> None:
+        self._last: tuple[int, float] | None = None
+        self._usual_per_s = 0.0
+        self._hot_until = -math.inf
+
+    def note(self, position: Position, sent_at: float) -> None:
+        before, before_at = self._last or (position.commit, sent_at - _SHORTEST_SAMPLE_S)
+        if (elapsed_s := sent_at - before_at) < _SHORTEST_SAMPLE_S:
+            return
+        self._last, per_s = (position.commit, sent_at), (position.commit - before) / elapsed_s
+        if per_s > _BURST_PER_S:  # the writers need the bucket's reads
+            self._hot_until = -math.inf
+        elif per_s > max(_HOT_PER_S, _HOT_TIMES_USUAL * self._usual_per_s):
+            self._hot_until = sent_at + _HOT_S
+        self._usual_per_s += (per_s - self._usual_per_s) * min(1, elapsed_s / _USUAL_S)
+
+    def is_hot(self, now: float) -> bool:
+        return now < self._hot_until
 
 
 class Failures:

@@ -4,13 +4,13 @@ import asyncio
 import math
 from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry, logger
-from bucketlog.bucket.interface import Fetched, Hint, NotModified, Stored, Unknown
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.protocol import names
@@ -22,7 +22,7 @@ from bucketlog.protocol.records import Changes
 from bucketlog.replica.budget import may_change_polling
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
-from bucketlog.replica.poll_pace import HEADER_BYTES, Failures, Growth
+from bucketlog.replica.poll_pace import HEADER_BYTES, Failures, Growth, Heat
 from bucketlog.replica.rounds import read_attachments, read_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.tasks import Signal, retrieve_failure, stop
@@ -46,6 +46,7 @@ class _Request(NamedTuple):
     number: int
     sent_at: float
     sent_wall: float
+    bucket: Bucket
 
     def confirming(self, position: Position, etag: str, history_round: int = 0) -> Confirmation:
         return Confirmation(position, etag, self.sent_at, self.sent_wall, history_round)
@@ -77,7 +78,7 @@ class Replica:
         self.is_damaged = False
         self.lacks_news = False  # the machine has heard of rounds that this copy could not take from it
         self.may_have_new_pace = True
-        self.growth, self.failures = Growth(), Failures()
+        self.growth, self.heat, self.failures = Growth(), Heat(), Failures()
         self.slowdown = self.failures.slowdown
 
         # Requests for head are numbered as they are sent, so that "current" depends on no clock.
@@ -87,15 +88,13 @@ class Replica:
         self._is_whole_wanted = False
         self._awaited_at = -math.inf  # when somebody last waited for a poll
         self._latest: list[Frame] = []
+        self._confirmed_by: Bucket | None = None
+        self._bulletin: Bulletin | None = None  # of that bucket
 
     @property
     def bulletin(self) -> Bulletin | None:
         """Only a process that has read `head` itself knows which bucket it is talking to, and that it may."""
-        return self._bulletin if self.last_confirmed else None
-
-    @cached_property
-    def _bulletin(self) -> Bulletin | None:
-        return Bulletin.of(self._client, self._local.files.shared, self._local.folder, self.store_id)
+        return self._bulletin if self._confirmed_by is self._client.bucket else None
 
     async def sync(self, *, whole: bool = False) -> None:
         """Reach a head that was current after this call began. The caller sets the time limit."""
@@ -222,7 +221,12 @@ class Replica:
         return None
 
     async def close(self) -> None:
+        self._leave_bulletin()
         await stop(self._polling)
+
+    def _leave_bulletin(self) -> None:
+        if self._bulletin:
+            self._bulletin.leave()
 
     def _held_rounds(self, after: int) -> list[Frame]:
         if self._latest and self._latest[0].round <= after + 1 <= self._latest[-1].round:
@@ -341,7 +345,7 @@ class Replica:
 
     def _next_request(self) -> _Request:
         self.last_sent += 1
-        return _Request(self.last_sent, self._env.now(), self._env.wall_time())
+        return _Request(self.last_sent, self._env.now(), self._env.wall_time(), self._client.bucket)
 
     def _see(self, header: HeadHeader, head: Head | None, etag: str, frames: list[Frame]) -> None:
         old, new = self.header.position if self.header else None, header.position
@@ -358,13 +362,19 @@ class Replica:
     def _confirm(self, request: _Request, confirmation: Confirmation, frames: list[Frame] | None = None) -> None:
         self._client.allowed.add(Action.READ)
         self.last_confirmed = max(self.last_confirmed, request.number)
-        if self.header and self.header.position == confirmation.position and self.bulletin:
+        is_same_place = request.bucket is self._client.bucket
+        if is_same_place and self._confirmed_by is not request.bucket:
+            self._leave_bulletin()
+            self._bulletin = Bulletin.of(self._client, self._local.files.shared, self._local.folder, self.store_id)
+            self._confirmed_by = request.bucket
+        if is_same_place and self.header and self.header.position == confirmation.position and self.bulletin:
             self.bulletin.post(self.header, max(frames or [], self._latest, key=len), confirmation)
         self._note_confirmed(request.sent_at, self._env.now())
 
     def _note_confirmed(self, sent_at: float, heard_at: float) -> None:
         if self.header:
             self.growth.note(self.header.position, sent_at)
+            self.heat.note(self.header.position, sent_at)
         self.confirmed_at, self.heard_at = max(self.confirmed_at, sent_at), max(self.heard_at, heard_at)
         self.lacks_news = False
         self.changed.notify()
