@@ -101,3 +101,16 @@ async def test_an_outage_does_not_bring_everyones_turn(world, starts, claims):
     await until(lambda: starts)
     await asyncio.sleep(10)
     assert len(claims) <= 3
+
+
+@pytest.mark.parametrize(("size", "lookouts"), [(40, 0), (55, 1)])
+@virtual
+async def test_only_the_first_of_a_large_idle_fleet_polls_often(world, starts, size, lookouts):
+    db, runners = await idle_fleet(world, starts.definition(), size, concurrency=2)
+    await time_to_start(db, starts)
+    await asyncio.sleep(90)
+    world.bucket.requests.clear()
+    await asyncio.sleep(10)
+    polls = [world.bucket.count("GET", "head", runner.name) for runner in runners]
+    assert sum(count > 60 for count in polls) == lookouts and max(polls) <= 105
+    assert not lookouts or await time_to_start(db, starts) < 0.3

@@ -24,6 +24,7 @@ from bucketlog.jobs.keys import runner_of
 _MOST_EVICTIONS: Final = 500
 _OVERDUE_PATIENCES: Final = 8
 _NO_STAYING_S: Final = 30.0
+_LOOKOUT_FLEET: Final = 50  # idle runners that are alike. Fewer would notice its polls in their bill.
 
 _Jobs = list[tuple[bytes, Waiting]]
 
@@ -65,6 +66,15 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: flo
         pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
         return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
     return _walk_line(board, jobs, mine, timing, luck, is_early=True), first_turn_at
+
+
+def is_lookout(board: Board, mine: Collection[bytes]) -> bool:
+    """Whether the next job for a large idle fleet will be mine, so that it pays to poll for it often."""
+    if not mine or board.due_count or len(board.slots) < _LOOKOUT_FLEET:
+        return False
+    hash, _ = board.slots[next(iter(mine))]
+    alike = (slot for slot, (other, _) in board.slots.items() if other == hash)
+    return next(alike) in mine and len(set(map(runner_of, alike))) >= _LOOKOUT_FLEET - 1
 
 
 def may_stay_in_line(board: Board, now: float) -> bool:

@@ -17,7 +17,7 @@ from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
-from bucketlog.jobs.matching import ClaimTiming, Offer, may_stay_in_line, offers
+from bucketlog.jobs.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
@@ -29,6 +29,7 @@ from bucketlog.tasks import stop
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
 _LONGEST_NAP_S: Final = 5.0
+_LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
 MAX_CONCURRENCY: Final = 1000
 
@@ -156,6 +157,11 @@ class Runner:
                 self._start(offer.slot, self._work_from, offer)
             elif offer.at > timing.now:
                 wake_at = min(wake_at, offer.at)
+        if is_lookout(self._board, in_line) and self._checkout.health.slowdown == 1:
+            if (poll_at := self._confirmed_at + _LOOKOUT_POLL_S) <= timing.now:
+                self._start(_POLLING, self._checkout.sync)
+            else:
+                wake_at = min(wake_at, poll_at)
         for chore in chores:
             at = chore.due_at if chore.due_at > timing.now else self._turn_at(chore, timing)
             if at > timing.now:
