@@ -34,7 +34,11 @@ class Sent(_Event):
     put: dict[str, Any] = {}
     delete: list[str] = []
     add: dict[str, int] = {}
+    patch: dict[str, Any] = {}
+    delete_prefix: list[str] = []
     expect: dict[str, int] = {}
+    at_least: dict[str, int] = {}
+    at_most: dict[str, int] = {}
     submit: list[dict[str, Any]] = []  # jobs, each with an id
     seen: list[Seen] = []  # what a transaction read
     lease: str = ""
@@ -53,6 +57,8 @@ class Reply(_Event):
     commit: int = 0
     lineage: str = ""
     error: str = ""  # the exception's class
+    totals: dict[str, Any] | None = None  # of its adds, if the call gave them
+    deleted: int | None = None  # by its prefixes
 
 
 class Read(_Event):

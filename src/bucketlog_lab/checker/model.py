@@ -1,7 +1,9 @@
 """The records at every commit, worked out from what the writers sent."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
+from typing import Any
 
 from bucketlog_lab.checker.events import Record, Seen, Sent
 from bucketlog_lab.checker.history import History
@@ -50,6 +52,22 @@ class Model:
         key = min(key for key in true.keys() | seen.records.keys() if true.get(key) != seen.records.get(key))
         return f"{key!r} was seen as {seen.records.get(key)!s:.200}, but at commit {commit} is {true.get(key)!s:.200}"
 
+    def doomed(self, sent: Sent, commit: int) -> list[str]:
+        """The records that lay under its prefixes at that commit."""
+        prefixes = tuple(sent.delete_prefix)
+        return [key for key in self._commits if key.startswith(prefixes) and self.get(key, commit)] if prefixes else []
+
+    def breaks_bound(self, sent: Sent, key: str, commit: int) -> bool:
+        """Whether the key would be out of bounds, if the write came next after that commit."""
+        value = 0 if key in sent.delete else sent.put.get(key, self._operand(sent, key, commit, 0))
+        if type(value) not in (int, float):
+            return True
+        return not sent.at_least.get(key, -math.inf) <= value + sent.add.get(key, 0) <= sent.at_most.get(key, math.inf)
+
+    def _operand(self, sent: Sent, key: str, commit: int, absent: Any) -> Any:
+        record = None if key.startswith(tuple(sent.delete_prefix)) else self.get(key, commit)
+        return record[0] if record else absent
+
     def _keys_under(self, prefix: str) -> Iterator[str]:
         for place in range(bisect_left(self._keys, prefix), len(self._keys)):
             if not self._keys[place].startswith(prefix):
@@ -77,10 +95,15 @@ class Model:
     def _effect(self, history: History, sent: Sent, commit: int) -> dict[str, Record | None]:
         if sent.reverts is not None:
             return self._undoing(history, sent, sent.reverts, commit)
-        changes: dict[str, Record | None] = dict.fromkeys(sent.delete)
+        # A large commit may also log the deletion of a key that went while it was being prepared.
+        logged = history.log[commit].delete if commit in history.log else []
+        gone = [key for key in logged if key.startswith(tuple(sent.delete_prefix))]
+        changes: dict[str, Record | None] = dict.fromkeys([*sent.delete, *gone, *self.doomed(sent, commit - 1)])
         changes.update((key, (value, commit)) for key, value in sent.put.items())
+        for key, fields in sent.patch.items():
+            changes[key] = _patched(self._operand(sent, key, commit - 1, None), fields), commit
         for key, amount in sent.add.items():
-            value = (self.get(key, commit - 1) or (0, 0))[0]
+            value = self._operand(sent, key, commit - 1, 0)
             if type(value) in (int, float):
                 changes[key] = value + amount, commit
             else:
@@ -95,3 +118,12 @@ class Model:
         for key, record in changes.items():
             self._commits.setdefault(key, []).append(commit)
             self._records.setdefault(key, []).append(record)
+
+
+def _patched(target: Any, patch: Any) -> Any:
+    """By RFC 7386."""
+    if not isinstance(patch, dict):
+        return patch
+    fields = target if isinstance(target, dict) else {}
+    kept = {name: value for name, value in fields.items() if name not in patch}
+    return kept | {name: _patched(fields.get(name), value) for name, value in patch.items() if value is not None}

@@ -281,5 +281,6 @@ class Recorder:
         if saved.commit is None:  # there was nothing to write
             self.record(Reply, id=id, status="refused")
         else:
-            self.record(Reply, id=id, status="saved", commit=saved.commit, lineage=saved.lineage)
+            effects = {name: getattr(saved, name, None) for name in ("totals", "deleted")}
+            self.record(Reply, id=id, status="saved", commit=saved.commit, lineage=saved.lineage, **effects)
         return saved

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from bucketlog_lab.checker.events import BucketLost, Logged, Record, Reply, Sent
+from bucketlog_lab.checker.events import BucketLost, Logged, Reply, Sent
 from bucketlog_lab.checker.history import History
 from bucketlog_lab.checker.model import Model
 
@@ -18,6 +18,8 @@ def check_writes(history: History, model: Model) -> None:
                 history.fail("refused write applied", f"{reply}, but it is commit {kept[0]}")
             elif reply.error == "Conflict" and not _could_conflict(history, model, sent, reply):
                 history.fail("groundless conflict", f"{reply}, but the preconditions of {sent} held throughout")
+            elif reply.status == "saved" and reply.commit in commits:
+                _check_effects(history, model, sent, reply)
         for commit in commits:
             _check_commit(history, model, sent, commit)
     _check_callers_order(history)
@@ -30,6 +32,9 @@ def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> No
     for key, version in sent.expect.items():
         if (true := model.version(key, commit - 1)) != version:
             history.fail("precondition ignored", f"{sent} is commit {commit}, but {key!r} had version {true}")
+    for key in sent.at_least | sent.at_most:
+        if model.breaks_bound(sent, key, commit - 1):
+            history.fail("bound ignored", f"{sent} is commit {commit}, but {key!r} was {model.get(key, commit - 1)}")
     for seen in sent.seen:
         if mismatch := model.mismatch(seen, commit - 1):
             history.fail("not serializable", f"transaction {sent.id} is commit {commit}, but {mismatch}")
@@ -39,9 +44,20 @@ def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> No
     if entry is not None and entry.put is not None and commit not in model.resets:
         changes = model.changes[commit]
         put = {key: record[0] for key, record in changes.items() if record}
-        must_delete = {key for key, record in changes.items() if not record and model.get(key, commit - 1)}
-        if entry.put != put or not must_delete <= set(entry.delete) <= must_delete.union(sent.delete):
+        may_delete = changes.keys() - put.keys()
+        must_delete = {key for key in may_delete if model.get(key, commit - 1)}
+        if entry.put != put or not must_delete <= set(entry.delete) <= may_delete:
             history.fail("wrong sum" if sent.add else "wrong changes", f"{sent} should put {put}, but is {entry}")
+
+
+def _check_effects(history: History, model: Model, sent: Sent, reply: Reply) -> None:
+    totals = {key: record[0] for key in sent.add if (record := model.get(key, reply.commit))}
+    if reply.totals not in (None, totals):
+        history.fail("wrong sum", f"{reply}, but the totals of {sent} were {totals}")
+    named = {*sent.put, *sent.delete, *sent.add, *sent.patch}
+    doomed = set(model.doomed(sent, reply.commit - 1)) - named
+    if sent.delete_prefix and reply.deleted not in (None, len(doomed)):
+        history.fail("wrong count", f"{reply}, but the prefixes of {sent} deleted {sorted(doomed)}")
 
 
 def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) -> bool:
@@ -55,11 +71,12 @@ def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) ->
     if (reverted := sent.reverts) is not None:
         return any(model.commits_changing(key, reverted, end) for key in model.changes.get(reverted, ()))
 
-    def states(key: str) -> list[Record]:
-        return [model.get(key, commit) or (0, 0) for commit in (first, *model.commits_changing(key, first, end))]
+    def moments(key: str) -> list[int]:
+        return [first, *model.commits_changing(key, first, end)]
 
-    was_unmet = any(held != version for key, version in sent.expect.items() for _, held in states(key))
-    return was_unmet or any(type(value) not in (int, float) for key in sent.add for value, _ in states(key))
+    was_unmet = any(model.version(key, at) != version for key, version in sent.expect.items() for at in moments(key))
+    numbers = sent.add | sent.at_least | sent.at_most
+    return was_unmet or any(model.breaks_bound(sent, key, at) for key in numbers for at in moments(key))
 
 
 def _check_callers_order(history: History) -> None:

@@ -30,6 +30,7 @@ class Stage:
     reached: Counter[str] = field(default_factory=Counter)  # how often each rare path was taken
     in_doubt: dict[str, str] = field(default_factory=dict)
     round: int = 0  # of the newest head
+    is_turn: bool = False  # it names a writer for one round
     is_fault_phase: bool = True
     is_bucket_lost: bool = False  # until it has been recovered
     was_bucket_lost: bool = False

@@ -46,6 +46,7 @@ class Fleet:
             first = self.members[0].machine.with_cache()
             if member.machine is not first:
                 member.machine.beside(first)
+        stage.world.bucket.distances_s.update(zip("abcdefgh", plan.distances_s, strict=False))
         self._gap_s = plan.fault_phase_s * sum(plan.processes) * 1.5 / plan.operations
 
     async def run(self) -> None:
@@ -66,6 +67,8 @@ class Fleet:
         if old.cache:
             member.machine.beside(old)
         member.must_join, member.must_set_aside = must_join, False
+        distances_s = self._stage.world.bucket.distances_s
+        distances_s[name] = distances_s[member.name]
         if source and source.name in self._stage.damaged:
             self._stage.damaged.add(name)
         self._stage.note(f"{name} starts with {f'the disk of {source.name}' if source else 'an empty disk'}")

@@ -11,6 +11,8 @@ from bucketlog_lab.simulation.schedules import KEEP_SCHEDULE, SUBMIT_FOR_LATER
 _TUNINGS: dict[str, Sequence[Any]] = {
     "window_rounds": (3, 6, 16, 512),
     "proposal_lifetime_s": (2.0, 60.0),
+    "large_keys": (8, 20, 2000),
+    "standing_s": (0.5, 3.0, 60.0),
     "attachment_bytes": (100, 400, 64 << 10),
     "seal_bytes": (1, 600, 2000),
     "inline_min_bytes": (0, 500, 16 << 10),
@@ -56,6 +58,10 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
         ("burst", "change of mind"),
         ("stall the combiner", "doubtful writes", "echoed posts", "doubtful write then cut off"),
     ),
+    "far and large": (
+        ("burst", "put many", "transfer", "delete prefix"),
+        ("bell trouble", "echoed rings", "stall a turn", "stall the combiner"),
+    ),
     "crowded locks": (("burst", "hold lock"), ("stall a holder", "stall the combiner", "echoed posts")),
     "upkeep": (
         ("put many", "snapshot", "collect", "rewind", "import"),
@@ -88,6 +94,7 @@ class Plan:
     denies_missing: bool
     neighbours: int  # how many of the first members share one machine and its cache
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
+    distances_s: list[float]  # of the machines in turn: added to each round trip
 
     @classmethod
     def of(cls, seed: int, activities: Iterable[str], faults: Iterable[str], only: Collection[str] = ()) -> "Plan":
@@ -111,6 +118,7 @@ class Plan:
             rng.random() < 0.1,
             Random(f"neighbours {seed}").choice((0, 0, 1, 2, 3, 8)),
             rng.choice((2, 100)),
+            rng.choices(rng.choice(((0.0,), (0.0, 0.04, 0.2))), k=6),
         )
         if only := only or STRICT_THEMES.get(theme or "", ()):
             doing, fearing_only = ({name: 1.0 for name in table if name in only} for table in (activities, faults))

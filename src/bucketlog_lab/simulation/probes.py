@@ -11,6 +11,7 @@ from bucketlog.checkout.turns import Turn
 from bucketlog.jobs.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
+from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.writer.pending import PendingWrites
 
 _CALLS = {
@@ -20,6 +21,7 @@ _CALLS = {
     "local: folded": (tidy, "fold"),
     "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
+    "write: judged ahead": (Forejudgement, "build"),
     "write: transaction queued": (Turn, "take"),
 }
 

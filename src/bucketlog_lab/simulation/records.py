@@ -8,7 +8,7 @@ from bucketlog.errors import Conflict, OutcomeUnknown, Unavailable
 from bucketlog_lab.checker.recorder import Reader
 from bucketlog_lab.simulation.client import Caller
 
-PREFIXES = ("", "key/", "count/", "set/", "bulk/")
+PREFIXES = ("", "key/", "count/", "set/", "bulk/", "doc/", "account/")
 
 
 def some_key(client: Caller) -> str:
@@ -40,6 +40,34 @@ async def put_many(client: Caller) -> None:
 
 async def add(client: Caller) -> None:
     await client.commit(add={some_counter(client): client.rng.randint(1, 1000)})
+
+
+async def patch(client: Caller) -> None:
+    rng = client.rng
+    values = None, client.new_id(), {rng.choice("xy"): rng.choice((None, client.new_id()))}
+    keys = [f"{client.prefix}{rng.choice(('doc', 'doc', 'bulk'))}/{n}" for n in range(rng.choice((1, 1, 2, 12)))]
+    await client.commit(patch={key: {rng.choice("abc"): rng.choice(values)} for key in keys})
+
+
+async def transfer(client: Caller) -> None:
+    """The bounds are tight, so that many are refused. Some are large enough to be judged ahead."""
+    rng, amount = client.rng, client.rng.randint(1, 6)
+    payer, payee = (f"{client.prefix}account/{number}" for number in rng.sample(range(3), 2))
+    await client.commit(
+        add={payer: -amount, payee: amount},
+        at_least={payer: -6},
+        at_most={payee: 6} if rng.random() < 0.5 else {},
+        put={f"{client.prefix}bulk/{number}": client.new_id() for number in range(rng.choice((0, 0, 25)))},
+    )
+
+
+async def delete_prefix(client: Caller) -> None:
+    rng, folders = client.rng, ("bulk/", "bulk/", "bulk/1", "bulk/2", "doc/", "account/")
+    await client.commit(
+        delete_prefix=[client.prefix + folder for folder in rng.sample(folders, rng.randint(1, 2))],
+        put={f"{client.prefix}bulk/{rng.randrange(40)}": client.new_id()} if rng.random() < 0.3 else {},
+        add={f"{client.prefix}account/0": 1} if rng.random() < 0.3 else {},
+    )
 
 
 async def swap(client: Caller) -> None:
@@ -98,7 +126,7 @@ async def burst(client: Caller) -> None:
     async def writes() -> None:
         for _ in range(client.rng.randint(2, 5)):
             with suppress(Conflict, Unavailable, OutcomeUnknown):
-                await client.rng.choice((put, add, add, swap, put_many))(client)
+                await client.rng.choice((put, add, add, swap, put_many, patch, transfer, delete_prefix))(client)
 
     await asyncio.sleep(3 - client.now() % 3)
     for error in await asyncio.gather(*(writes() for _ in range(client.rng.randint(1, 2))), return_exceptions=True):
@@ -145,6 +173,9 @@ ACTIVITIES: dict[str, Callable[[Caller], Awaitable[object]]] = {
     "put": put,
     "put many": put_many,
     "add": add,
+    "patch": patch,
+    "transfer": transfer,
+    "delete prefix": delete_prefix,
     "swap": swap,
     "increment": increment,
     "keep set small": keep_set_small,

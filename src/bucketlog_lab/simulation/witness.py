@@ -42,6 +42,7 @@ class Witness:
             return
         before, head = self._head, HeadBytes(body).whole()
         self._head, self._stage.round = head, head.position.round
+        self._stage.is_turn = bool(head.combining.turn_ms)
         if before is None:
             return
         frame = head.frames[-1]
@@ -67,6 +68,8 @@ class Witness:
             "snapshot listed": new.snapshots[-1] != old.snapshots[-1],
             "segments merged": new.first_round == old.first_round and not set(old.segments) <= set(new.segments),
             "combiner named": bool(head.combining.combiner and not before.combining.combiner),
+            "combiner standing": bool(head.combining.holder and not head.combining.combiner),
+            "turn given": bool(head.combining.turn_ms),
             "combiner replaced": len({b"", before.combining.combiner, head.combining.combiner}) == 3,
             "round of several authors": len({note.author for note in head.frames[-1].notes()} - {""}) > 1,
         }
@@ -150,4 +153,6 @@ class Witness:
 
 
 def _folder(key: str) -> str:
+    if key == names.BELL:
+        return "bell"
     return key.split("/")[-2 if key.startswith(names.LINEAGES) else 0]

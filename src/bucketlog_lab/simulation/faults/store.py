@@ -101,6 +101,36 @@ def echoed_posts(phase: FaultPhase) -> None:
     phase.at_request.append(("LIST", names.INBOX, strike))
 
 
+def bell_trouble(phase: FaultPhase) -> None:
+    kind, method = phase.rng.choice(_STORE_FAULTS), phase.rng.choice((None, "GET", "PUT"))
+    phase.inject(kind, method, names.BELL, phase.some_client(), phase.rng.choice((0.5, 1)))
+
+
+def echoed_rings(phase: FaultPhase) -> None:
+    """A ring, whole or damaged, lands again after later ones, as it does when a proxy repeats a request."""
+
+    def strike(node: Node) -> None:
+        if body := phase.bucket.read(names.BELL):
+            echo = body[:-1] if phase.rng.random() < 0.1 else body
+            for seconds in 0.2, 0.5, 1.5, 4:
+                phase.for_a_while("a ring waits", lambda: phase.bucket.write(names.BELL, echo), seconds)
+
+    phase.at_request.append(("GET", names.BELL, strike))
+
+
+def stall_a_turn(phase: FaultPhase) -> None:
+    """A writer that has been given a round of its own is stopped as it uses it."""
+
+    def strike(node: Node) -> None:
+        if not phase.stage.is_turn:
+            phase.at_request.append(aim)
+            return
+        phase.hold_request(node, seconds := phase.rng.uniform(0.5, 4))
+        phase.pause(node, seconds)
+
+    phase.at_request.append(aim := ("PUT", names.HEAD, strike))
+
+
 def stall_the_combiner(phase: FaultPhase) -> None:
     """Another takes over, and for a while there are two."""
 
