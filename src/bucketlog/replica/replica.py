@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry, logger
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials, Missing, Retry, logger
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
@@ -238,10 +238,17 @@ class Replica:
             return []
 
     async def _poll(self, whole: bool, can_wait: bool) -> bool:
+        was_damaged = self.is_damaged
         try:
             succeeded = await self._read_head(whole, can_wait)
         except Unavailable:
             succeeded = False
+        except Corrupt as error:
+            if was_damaged or isinstance(error, DamagedObject):
+                raise
+            logger.warning("%s. It will be repaired from the bucket.", error.problem)
+            self.is_damaged = True
+            return False
         except Diverged:
             self.confirmed_at = self.heard_at = -math.inf
             with suppress(Corrupt):
