@@ -154,6 +154,27 @@ async def work(client: Client) -> None:
         await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
 
 
+async def restart_own_job(client: Client) -> None:
+    """The retry finds a free slot in the runner whose first attempt may not have stopped."""
+    jobs, id, control = client.node.db.jobs, client.new_id(), WorkControl()
+    client.stage.retried_jobs.add(id)
+
+    async def restart() -> None:
+        with suppress(Error), client.operation("cancel or retry"):
+            await jobs.submit("thrice", id)
+            await asyncio.sleep(client.rng.uniform(0.5, 2))
+            await jobs.cancel(id)
+            await jobs.retry(id)
+
+    running_loop().call_later(12, control.drain)
+    restarting = asyncio.create_task(restart())
+    try:
+        with client.operation("work"):
+            await client.node.db.work(definitions(client), concurrency=3, ttl=4, control=control)
+    finally:
+        await restarting
+
+
 ACTIVITIES: dict[str, Activity] = {
     "hold lock": hold_lock,
     "impatient lock": impatient_lock,
@@ -162,5 +183,6 @@ ACTIVITIES: dict[str, Activity] = {
     "submit backlog": submit_backlog,
     "submit with records": submit_with_records,
     "cancel or retry": cancel_or_retry,
+    "restart own job": restart_own_job,
     "work": work,
 }

@@ -60,7 +60,7 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     ),
     "far and large": (
         ("burst", "put many", "transfer", "delete prefix"),
-        ("bell trouble", "echoed rings", "stall a turn", "stall the combiner"),
+        ("bell trouble", "unsent posts", "echoed rings", "stall a turn", "stall the combiner"),
     ),
     "crowded locks": (("burst", "hold lock"), ("stall a holder", "stall the combiner", "echoed posts")),
     "upkeep": (

@@ -1,7 +1,6 @@
 """Bugs to plant in the product, one at a time. Each wraps one function, and names the rules that it should break."""
 
 import asyncio
-import inspect
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,7 +10,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from bucketlog.bucket import timekeeping
-from bucketlog.bucket.interface import Hint, NotModified, Unknown
+from bucketlog.bucket.interface import WHATEVER, Hint, NotModified, Unknown
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
@@ -34,17 +33,22 @@ from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.forejudge import Forejudgement
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import window_of
+from bucketlog.protocol.proposals import Post, window_of
 from bucketlog.protocol.write_state import Stage
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.replica import Replica
 from bucketlog.resets.reset import Replacement
 from bucketlog.writer import doubts
+from bucketlog.writer.bell import Bell
 from bucketlog.writer.doubts import Doubts
+from bucketlog.writer.large import LargeCommit
 from bucketlog.writer.pending import PendingWrites, Write
+from bucketlog.writer.poster import Poster
+from bucketlog.writer.swaps import Swaps
 from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import STRICT_THEMES
 
@@ -147,7 +151,7 @@ def a_runner_takes_back_a_job_that_another_has_started(is_mine, custody, attempt
     return True
 
 
-@plant(Executor, "_call", breaks=["ran beside itself"], needs=["work", "submit", "cancel or retry"])
+@plant(Executor, "_call", breaks=["ran beside itself"], needs=["restart own job"])
 async def a_callable_that_will_not_stop_is_forgotten(call, executor, function, job, tenure, stop, ending):
     try:
         await call(executor, function, job, tenure, stop, ending)
@@ -253,13 +257,12 @@ def a_shared_run_is_named_by_its_end_alone(once, runs, table_set, name, build):
 # Writes
 
 
-@plant(Frame, "decision_on", breaks=["applied twice"], needs=["add", "doubtful writes"])
-def a_retry_does_not_look_for_its_first_try(decision_on, frame, id):
-    return decision_on(frame, id) if is_own_swap(frame) else None
-
-
-def is_own_swap(frame):
-    return not any(caller.function == "read_decisions" for caller in inspect.stack(0)[:6])
+@plant(PendingWrites, "read_decisions", breaks=["applied twice"], needs=["add", "doubtful writes"])
+async def a_retry_does_not_look_for_its_first_try(read_decisions, pending, through):
+    for write in pending.waiting():
+        if write.may_land and write.seen.round < through.round:
+            write.seen = through
+            write._note_if_dead()
 
 
 @plant(RecentRounds, "proves_undecided", breaks=["applied twice"], needs=["burst", "echoed posts"])
@@ -306,6 +309,58 @@ async def outcome_takes_undecided_for_refused(outcome, checkout, id):
     window, at = window_of(id), (await checkout.head()).position
     with suppress(HistoryGone):
         return await checkout._replica.find_decision(id, window.start - 1, min(at.round, window[-1]))
+
+
+# The bell, turns, and judging ahead
+
+
+@plant(Bell, "listen", breaks=["applied twice"], needs=["burst", "echoed rings"])
+async def a_ring_is_taken_for_news(listen, bell):
+    """It is vouched for up to the newest round, as if its writer had only just sent it."""
+    if isinstance(ring := await listen(bell), Post):
+        at = HeadBytes(bell._client.bucket._bucket.read(names.HEAD)).header.position
+        for proposal in ring.all_proposals():
+            proposal.seen_round, proposal.seen_chain = at.round, at.chain
+    return ring
+
+
+@plant(Poster, "post", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
+async def a_post_that_was_never_sent_is_forgotten_though_it_rang(post, poster, writes, *args):
+    if not (is_stored := await post(poster, writes, *args)):
+        for write in writes:
+            if write.stage is Stage.IN_DOUBT:
+                write.stage, write.id = Stage.UNSENT, b""
+    return is_stored
+
+
+@plant(Swaps, "swap", breaks=["saved write lost", "one order"], needs=["burst", "put many", "stall a turn"])
+async def a_turn_is_trusted_to_keep_others_out(swap, swaps, head, etag, *args):
+    return await swap(swaps, head, WHATEVER if head.combining.turn_ms else etag, *args)
+
+
+@plant(Forejudgement, "note_changes", breaks=["wrong sum", "bound ignored"], needs=["burst", "transfer"])
+def a_judgement_ahead_is_never_brought_up_to_date(note_changes, judgement, keys):
+    pass
+
+
+@plant(LargeCommit, "carry", breaks=["wrong count"], needs=["burst", "put many", "delete prefix"])
+async def a_prefix_is_counted_as_it_was_when_prepared(carry, large, changes):
+    large._judgement.note_changes(changes.keys)
+
+
+@plant(Judge, "_keys_under", breaks=["wrong changes", "wrong count"], needs=["burst", "delete prefix"])
+def a_prefix_spares_what_its_own_round_wrote(keys_under, judge, prefixes):
+    return (key for key in keys_under(judge, prefixes) if key not in judge._written)
+
+
+@plant(Judge, "_value", breaks=["bound ignored", "wrong sum", "wrong changes"], needs=["burst", "transfer", "patch"])
+def sums_and_patches_start_from_the_round_before(value, judge, key):
+    return entry[0] if (entry := judge._state.get(key)) else None
+
+
+@plant(Judge, "_commit", breaks=["bound ignored"], needs=["transfer"])
+def an_upper_bound_is_ignored(commit, judge, draft, proposal, request, attached):
+    commit(judge, draft, proposal, replace(request, at_most=[]), attached)
 
 
 # Upkeep

@@ -106,6 +106,11 @@ def bell_trouble(phase: FaultPhase) -> None:
     phase.inject(kind, method, names.BELL, phase.some_client(), phase.rng.choice((0.5, 1)))
 
 
+def unsent_posts(phase: FaultPhase) -> None:
+    """A post certainly never left, but the ring that copies it did."""
+    phase.inject("unsent", "PUT", names.inbox_shard(0), phase.some_client(), 0.7)
+
+
 def echoed_rings(phase: FaultPhase) -> None:
     """A ring, whole or damaged, lands again after later ones, as it does when a proxy repeats a request."""
 
