@@ -17,6 +17,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     replay_bias_bytes: int = 8 << 20  # a restore must save this much to be chosen over a replay
 
     # Leases
+    first_reprieve_s: float = 11.0  # a new runner ends no job's lease sooner: a holder's request may hang for 8 s
     max_ttl_s: float = 300.0  # also the wait after `recover`, so all members of a store must have the same
 
     # Polling

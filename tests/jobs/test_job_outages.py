@@ -299,3 +299,32 @@ async def test_no_attempt_goes_on_across_a_recovery(steps):
         await asyncio.sleep(150)
         assert not holder.working.done()
         assert outcomes(await db.jobs.show("one")) == ["lost"]
+
+
+@pytest.mark.parametrize("outage_s", range(40, 50))
+@virtual
+async def test_a_runner_that_starts_as_an_outage_ends_waits_for_requests_that_still_hang(world, steps, outage_s):
+    db = (await world.start("director")).db
+    await world.start("heir")
+    await db.jobs.submit("job", "one", 40)
+    await start_runner(world, "holder", steps.definition(), ttl=3)
+    await asyncio.sleep(4)
+    await fail_for(world, outage_s, "hang")
+    await start_runner(world, "heir", steps.definition(), ttl=3)
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
+
+
+@virtual
+async def test_a_claim_that_is_heard_of_too_late_uses_no_attempt(world, steps):
+    db = (await world.start("director")).db
+    holder = await world.start("holder", timeout=60)
+    holder.spawn(holder.db.work(steps.definition(attempts=1), ttl=TTL))
+    await asyncio.sleep(5)
+    unrenewed = world.bucket.inject("outage", "PUT", "leases/")
+    late = world.bucket.inject("drip_body", "PUT", "head", client="holder", count=1, seconds=TTL + 5)
+    await db.jobs.submit("job", "one", 3)
+    await asyncio.sleep(TTL + 4)
+    assert late.fired and not steps
+    world.bucket.heal(unrenewed)
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["done"]
+    assert len(steps) == 3

@@ -165,6 +165,7 @@ class Sweeper:
         self._knows_of_leases = knows_of_leases
         self._checkout = checkout
         self._on_expiry = on_expiry
+        self._spares_jobs_until = checkout.env.now() + checkout.env.tuning.first_reprieve_s
         self._observations = Observations(checkout)
         self.election = SweeperElection(checkout)
         self._revocations = asyncio.Semaphore(_REVOCATIONS_AT_ONCE)
@@ -241,7 +242,10 @@ class Sweeper:
         return min(wait_s for wait_s in waits_s if wait_s > 0)
 
     def _left_s(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> float:
-        return max(0 if seems_revoked else self._observations.time_left_s(grant), reprieve.left_s(grant, seems_revoked))
+        left_s = 0.0 if seems_revoked else self._observations.time_left_s(grant)
+        if grant.name.startswith(JOB_LEASES):  # an outage may have ended just before this sweeper began
+            left_s = max(left_s, self._spares_jobs_until - self._checkout.env.now())
+        return max(left_s, reprieve.left_s(grant, seems_revoked))
 
     async def _delete(self, dead: list[str]) -> None:
         closed, self._closed = self._closed, []

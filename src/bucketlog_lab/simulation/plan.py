@@ -31,6 +31,7 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "import_commit_share": (0.0,),
     "import_chunk_lines": (4, 1000),
     "import_merged_runs": (3,),
+    "first_reprieve_s": (0.0, 0.0, 11.0),
     "max_ttl_s": (4.0, 8.0),
     "job_prune_interval_s": (5.0, 3600.0),
     "upkeep_stagger_s": (0.5, 5.0),

@@ -32,9 +32,10 @@ def cut_off(phase: FaultPhase) -> None:
 def whole_outage(phase: FaultPhase) -> None:
     """Nobody can reach the bucket, or nobody can write to it, for longer than a lease lasts. It may cost no job.
 
-    Silence is a hold. A request that hangs outlasts the outage by more than these short TTLs, and so is one sender's.
+    A request that hangs outlasts the outage by more than these short TTLs, so it needs new runners to wait.
     """
-    kind, method = phase.rng.choice(("outage", "hold", "slow_down")), phase.rng.choice((None, None, "PUT,DELETE"))
+    silence = "hang" if phase.plan.tuning.first_reprieve_s else "hold"
+    kind, method = phase.rng.choice(("outage", silence, "slow_down")), phase.rng.choice((None, None, "PUT,DELETE"))
     phase.inject_harmless(Fault(kind, method), phase.rng.uniform(3, 12))
 
 
