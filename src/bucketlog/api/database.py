@@ -274,7 +274,8 @@ class AsyncDatabase(AsyncWrites):
 
         require_commit_number(commit, "commit to revert")
         require_message(message)
-        return await Revert(self._checkout, commit, skip_changed, message, self._fences()).run(dry_run)
+        with naming_writes():
+            return await Revert(self._checkout, commit, skip_changed, message, self._fences()).run(dry_run)
 
     async def _past(self, commit: int) -> Past:
         from bucketlog.history.archive import Archive

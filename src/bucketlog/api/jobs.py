@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import LocalView
+from bucketlog.checkout import LocalView, naming_writes
 from bucketlog.errors import Conflict
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
@@ -125,8 +125,9 @@ class AsyncJobLedger:
             entry = ledger.load(view, id)
             return change(entry, checkout.client.clock.latest()) if entry else None
 
-        await checkout.update(plan, ambient_fences(checkout))
-        entry = await checkout.read(lambda view: ledger.load(view, id), None)
+        with naming_writes():
+            await checkout.update(plan, ambient_fences(checkout))
+            entry = await checkout.read(lambda view: ledger.load(view, id), None)
         return entry.show(checkout.client.time()) if entry else None
 
 

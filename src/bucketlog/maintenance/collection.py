@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, read_manifest
+from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes, read_manifest
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.reading import replanning
@@ -54,7 +54,8 @@ async def collect(
     if dry_run:
         return await collector.rehearse()
     try:
-        return await collector.run(is_asked_for)
+        with naming_writes():
+            return await collector.run(is_asked_for)
     except Error as error:
         if not collector.done or isinstance(error, OutcomeUnknown):
             raise

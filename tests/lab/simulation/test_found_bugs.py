@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog import write_ids
+from bucketlog.checkout import Checkout
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.state_db import StateDb
@@ -308,3 +309,40 @@ async def test_a_rewind_that_collection_overtakes_does_not_miss_the_jobs_that_it
         with mock.patch.object(rewind, "current", collect_then_go_on), pytest.raises(HistoryGone):
             await a.db.rewind(0)
         assert (await a.db.get("photo")).exists
+
+
+@virtual
+async def test_damage_that_only_applying_a_round_meets_is_repaired():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b", follow=False)
+        await b.db.close()
+        await a.db.put("k", 1)
+        database = b.machine.path / ".bucketlog/state/state.db"
+        with closing(sqlite3.connect(database)) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+        b = await world.start("b")
+        await b.db.sync()
+        assert (await b.db.get("k")).value == 1
+
+
+@pytest.mark.parametrize("call", ["cancel", "retry", "gc"])
+@virtual
+async def test_a_call_that_is_cancelled_after_its_commit_names_it(call):
+    with World() as world:
+        a = await world.start("a", follow=False)
+        await a.db.jobs.submit("job", "one", delay=100)
+        before, real_commit = a.db.position.commit, Checkout.commit
+
+        async def commit(checkout, *args, **kwargs):
+            decision = await real_commit(checkout, *args, **kwargs)
+            if checkout.position.commit > before:
+                calling.cancel()
+                await asyncio.sleep(0)
+            return decision
+
+        work = a.db.gc(keep_history=5, remember=True) if call == "gc" else getattr(a.db.jobs, call)("one")
+        with mock.patch.object(Checkout, "commit", commit), pytest.raises(asyncio.CancelledError) as cancelled:
+            await (calling := a.spawn(work))
+        outcomes = [await a.db.outcome(id) for id in write_ids(cancelled.value)]
+        assert outcomes and outcomes[-1].saved and outcomes[-1].commit == before + 1
