@@ -157,7 +157,7 @@ def test_a_runner_that_inherited_an_ended_lease_spends_nothing(cli, teammate):
 )
 def test_a_signal_to_the_whole_service_hands_the_job_back(cli, teammate, trap, attempts, states):
     """As systemd does by default. A job that may start only once has had its start."""
-    define(cli, task=script(f"{trap}echo $$ >> starts; sleep 600 & wait", attempts=attempts))
+    define(cli, task=script(f"{trap}echo $$ >> starts; sleep 600 & wait $!", attempts=attempts))
     teammate.jobs.submit("task", "one")
     for count, state in enumerate(states, 1):
         runner = cli.start("work")

@@ -43,6 +43,13 @@ def is_stopped(pid):
     return stat(pid)[:1] == ["T"]
 
 
+def is_frozen(pid):
+    """A shell in `vfork` cannot stop before its child goes on, and shows as D. So does a running one, for a moment."""
+    if stat(pid)[0] != "D":
+        return is_stopped(pid)
+    return any(map(is_stopped, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
 def parent_of(pid):
     return int(stat(pid)[1])
 
@@ -81,8 +88,8 @@ class Stage:
             until(lambda: self.ticks(name) > before)  # noqa: B023
 
     def see_frozen(self, *names):
-        """Their counts of ticks. A shell in `vfork` cannot stop before its child goes on, and shows as D."""
-        until(lambda: all(stat(self.pid(name))[0] in "TD" for name in names))
+        """Their counts of ticks."""
+        until(lambda: all(is_frozen(self.pid(name)) for name in names))
         time.sleep(0.2)
         counts = [self.ticks(name) for name in names]
         time.sleep(0.2)

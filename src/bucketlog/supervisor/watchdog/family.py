@@ -257,7 +257,7 @@ class Family:
         for member in reversed(members):
             if member.pid not in left_stopped:
                 member.send(signal.SIGCONT)
-        if not members:
+        if self._listing or not members:  # an old listing lacks the group's newest members
             self._signal_group(signal.SIGCONT)
 
     def kill(self) -> bool:
