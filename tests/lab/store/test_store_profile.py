@@ -72,6 +72,18 @@ def test_an_unknown_profile_is_refused(store):
         store.set_profile("s4")
 
 
+def test_each_byte_of_a_body_is_counted_once(store, url):
+    """The two clients' headers are equally long."""
+    for client, size in ("a", 100), ("b", 300):
+        ask(store, "PUT", url, bytes(size), client=client)
+        ask(store, "GET", url, client=client)
+    small, large = store.stats("a"), store.stats("b")
+    assert (large.bytes_in("PUT") - small.bytes_in("PUT"), large.bytes_out("GET") - small.bytes_out("GET")) == (
+        200,
+        200,
+    )
+
+
 def test_requests_and_bytes_are_counted_and_priced(store, url):
     etag = ask(store, "PUT", url, bytes(100), client="writer").headers["ETag"]
     before = store.stats()
