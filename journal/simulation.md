@@ -110,13 +110,28 @@ The first 5,000 or so seeds with these rules found six bugs, all in code written
 | Under the same dates, a machine that was minutes behind set the log's time back a month, and history was dropped. | forgot too soon |
 | A combiner that kept few rounds never judged a post, so a live runner could not take its job back. | needless start |
 
-Three failures were beyond any product, and the simulation was changed:
+A seventh was first put down to the simulation's short TTLs. A request that hangs outlives an outage by up to 8 s, and
+a runner that started just after the outage knew nothing of it. In 12 outages each, it took a live holder's job 6 times
+at a TTL of 3 s, once at 6 s, and never at 10 or 30 s. Shorter timeouts would fail slow links, so a new runner now ends no
+job's lease for 11 s, and none of those 48 runs starts a job twice. That delays nothing at the default TTL.
 
-- A request that hangs outlives an outage by its timeout, which is longer than these TTLs of 3 s. A watcher that starts
-  after the outage may then rightly take the job. A silent outage now holds requests and releases them when it ends.
+Two failures are beyond any product:
+
 - A write from a pool is fenced by every lease that its process has open, so cancelling one job may fail its neighbour.
-  That is excused only in a process that has had a cancelled job, a lock, or a trouble.
-- A machine and the bucket that are both a month ahead agree, and jobs are pruned. No seed does both.
+  Nothing says whose write it is. Holding it until the cancelled job has ended would not do, since that job's own last
+  write would then be saved. It is excused only in a process that has had a cancelled job, a lock, or a trouble.
+- A machine and the bucket that are both a month ahead agree, and jobs are pruned. To a new process that is the same as
+  a month having passed. No seed does both.
+
+## The write path
+
+Seeds put machines up to 0.2 s from the bucket, and call a commit large from as few as 9 keys, so that the bell, turns and
+judging ahead are in most of them. The model works out patches, bounds, prefixes, totals and counts for itself.
+Eight planted bugs there were each caught by the first seed. No seed found a fault in the write path, and one found that
+damage which only a poll met was never repaired.
+
+A plant can rot. One told its callers apart by looking six frames up the stack, and did nothing once a seventh came
+between. Plants now replace the step that they mean.
 
 ## What it does not cover
 

@@ -24,8 +24,12 @@ class Wait(NamedTuple):
 
 
 def bound_s(furthest_s: float, is_large: bool, dead_combiners: int) -> float:
-    """Given the round trip of the furthest writer, which may have had the combiner's role."""
-    return (3.0 + 12 * furthest_s) * (2 if is_large else 1) + (1.5 + 5 * furthest_s) * max(0, dead_combiners - 1)
+    """Given the round trip of the furthest writer, which may have had the combiner's role.
+
+    Only a few deaths count, or a write that starved while combiners kept dying would stay within its bound for ever.
+    """
+    later_deaths = min(2, max(0, dead_combiners - 1))
+    return (3.0 + 12 * furthest_s) * (2 if is_large else 1) + (1.5 + 5 * furthest_s) * later_deaths
 
 
 def longest_wait(seed: int) -> Wait:

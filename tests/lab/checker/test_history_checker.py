@@ -88,6 +88,28 @@ EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
 SUBMITTED_AND_REWOUND = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), logged(2, rewound_to=0)]
 
 BAD = {
+    "a bound is passed": ("bound ignored", saved("x", 1, 1, add={"a": -1}, at_least={"a": 0})),
+    "a bound that holds refuses": ("groundless conflict", refused("x", 1, "Conflict", add={"a": 1}, at_most={"a": 1})),
+    "a total is wrong": (
+        "wrong sum",
+        [Sent(at=1, id="x", add={"a": 1}), Reply(at=2, id="x", status="saved", commit=1, totals={"a": 2})],
+    ),
+    "a prefix is miscounted": (
+        "wrong count",
+        [
+            *A1_THEN_A2,
+            Sent(at=3, id="x", delete_prefix=["a"]),
+            Reply(at=4, id="x", status="saved", commit=3, deleted=2),
+        ],
+    ),
+    "a patch drops another field": (
+        "wrong read",
+        [
+            *saved("x", 1, 1, put={"a": {"b": 1}}),
+            *saved("y", 2, 2, patch={"a": {"c": 2}}),
+            get("a", ({"c": 2}, 2), 2, 3),
+        ],
+    ),
     "a write that was given up on overtakes a later one": (
         "caller's order",
         [*unknown("x", 1, process="p"), *saved("y", 1, 3, process="p"), logged(2, "x")],
