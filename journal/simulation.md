@@ -127,8 +127,9 @@ Two failures are beyond any product:
 
 Seeds put machines up to 0.2 s from the bucket, and call a commit large from as few as 9 keys, so that the bell, turns and
 judging ahead are in most of them. The model works out patches, bounds, prefixes, totals and counts for itself.
-Eight planted bugs there were each caught by the first seed. No seed found a fault in the write path, and one found that
-damage which only a poll met was never repaired.
+Eight planted bugs there were each caught by the first seed. No seed found a write lost, repeated or misreported. One found
+that damage which only a poll met was never repaired. Another found a far writer with a 2 s timeout locked out by a dead
+standing combiner: the wait before a takeover was counted for each write, and each gave up first.
 
 A plant can rot. One told its callers apart by looking six frames up the stack, and did nothing once a seventh came
 between. Plants now replace the step that they mean.

@@ -3,11 +3,12 @@
 import asyncio
 import itertools
 import json
+from contextlib import suppress
 from random import Random
 
 import pytest
 
-from bucketlog import Conflict
+from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
@@ -142,6 +143,25 @@ async def test_a_far_writer_gets_past_a_standing_combiner_that_has_stopped(fate)
         getattr(near, fate)()
         assert await timed(far.db.put("k", 3)) < 2
         assert await timed(far.db.put("k", 4)) < 0.7
+
+
+@pytest.mark.parametrize("is_command", [False, True])
+@virtual
+async def test_a_far_writer_with_a_short_timeout_gets_past_a_standing_combiner_that_has_died(is_command):
+    with s3_world() as world:
+        near, far = await start(world, "near", 0.1), await start(world, "far", 0.3)
+        keep_writing(near)
+        await far.db.put("k", 1)
+        await far.db.put("k", 2)
+        near.crash()
+        await far.db.close()
+        await asyncio.sleep(Tuning().standing_s + 5 if is_command else 2)
+        assert header(world).combining.holder and not header(world).combining.combiner
+        far = await world.start("far", timeout=1.8, follow=False)
+        for _ in range(1 if is_command else 5):
+            with suppress(Unavailable, OutcomeUnknown):
+                await far.db.put("k", 3)
+        assert (await (await world.start("near", max_staleness=0)).db.get("k")).value == 3
 
 
 @virtual

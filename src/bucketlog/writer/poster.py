@@ -57,6 +57,7 @@ class Poster:
         self._polls = 0
         self._rank = self._env.random.random()
         self._term = b"", -math.inf  # the holder last seen, and since when
+        self._unanswered = -1, math.inf  # the round of the last post, and when the first was sent in that round
         self.next_poll_at = math.inf
 
     def due(self, writes: list[Write], info: CombinerInfo) -> list[Write]:
@@ -95,6 +96,8 @@ class Poster:
         )
         if isinstance(reply, Stored):
             self._polls = 0
+            if self._unanswered[0] != at.round:
+                self._unanswered = at.round, now
             delay_s = max(_FIRST_POLL_S, self._crowd_delay_s(header)) + 2 * header.combining.distance_ms / 1000
             self.next_poll_at = min(self.next_poll_at, self._after(self._watching(header, delay_s - client.distance_s)))
             return True
@@ -151,6 +154,10 @@ class Poster:
             return True
         if not info.combiner:
             since = replica.confirmed_at - 2 * self._answer_s(info) - self._client.distance_s
+            # Writes with short timeouts end before any one of them has waited that long.
+            is_overdue = self._client.time() - header.position.time > self._env.tuning.standing_s + _ABANDONED_S
+            if is_overdue or (self._unanswered[0] == header.position.round and self._unanswered[1] < since):
+                return True
         else:
             patience_s = self._patience_s(info)
             if self._client.time() - header.position.time > _ABANDONED_S + patience_s:
