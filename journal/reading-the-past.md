@@ -74,7 +74,7 @@ before that. Making the others wait would harm them. So it goes on in pieces.
 | Shrink by the square root of the rivals met, and grow by half | 62 s | 41 |
 | **The same, counting the rivals met while the old values were read** | 53 and 59 s | 42 and 45 |
 
-Every record was checked after each run, and the others' p99 stayed near 0.7 s.
+All of the million were checked after each run, and the others' p99 stayed near 0.7 s.
 
 An import too large for one commit also takes several: 3.7 million records took 118 s in four. A reset could have done it in
 one step, but a 0.1.0 watcher would take that for an import, and miss the deletions.
