@@ -49,6 +49,8 @@ class Node(Process):
 
     async def open(self, **options: Any) -> aio.Database:
         self.db = await aio.open(self.machine.path, environment=self.env, bucket=self.bucket, **options)
+        # Its finalizer refers to the loop, which refers to this node, so it would keep every file open for ever.
+        self.machine.world._cleanup.callback(self.db._stop_watching)
         return self.db
 
 
