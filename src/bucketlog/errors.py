@@ -83,6 +83,12 @@ class Diverged(Error):
     exit_code = 10
 
 
+class NotLive(Error):
+    """This place holds a copy of the store, or the store has left it for another server. Nothing was written."""
+
+    exit_code = 12
+
+
 class Corrupt(Error):
     """Stored bytes failed their checksum or make no sense."""
 

@@ -69,7 +69,7 @@ async def to_the_end(work: Awaitable[T]) -> T:
         raise
 
 
-async def run_all(work: Iterable[Awaitable[None]]) -> None:
+async def run_all(work: Iterable[Awaitable[object]]) -> None:
     """Raises the first failure as it is, once the rest have been cancelled."""
     tasks = [asyncio.ensure_future(item) for item in work]
     try:
@@ -79,7 +79,7 @@ async def run_all(work: Iterable[Awaitable[None]]) -> None:
         await stop(*tasks)
 
 
-async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]]) -> None:
+async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]], lanes: int = _LANES) -> None:
     """A few at a time, stopping at the first failure."""
     queue = iter(items)
 
@@ -87,7 +87,7 @@ async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]]) -
         for item in queue:
             await work(item)
 
-    await run_all([lane() for _ in range(_LANES)])
+    await run_all([lane() for _ in range(lanes)])
 
 
 def unreported(done_bytes: int, total_bytes: int) -> None:

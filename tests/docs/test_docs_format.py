@@ -52,7 +52,7 @@ async def test_a_reader_written_from_the_page_reads_every_kind_of_store():
         await write_more()
         await db.rewind(imported.commit + 5)
         await write_more()
-        assert {key.split("/")[2] for key in world.bucket.keys("lineages/")} == {
+        assert {key.split("/")[2] for key in world.bucket.keys("lineages/") if key != "lineages/anchor"} == {
             "segments",
             "attachments",
             "snapshots",

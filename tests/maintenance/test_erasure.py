@@ -141,3 +141,14 @@ async def test_reading_the_past_and_outlining_it_leave_no_copy():
         assert objects_with_secret(world) == files_with_secret(a.machine.path) == []
         await asyncio.sleep(60)
         assert files_with_secret(world.folder) == []
+
+
+@pytest.mark.parametrize("keep_history, age_s, stays", [(None, 5, True), (None, 65, False), (0, 0, False)])
+@virtual
+async def test_the_bell_goes_once_it_is_old_or_the_history_does(keep_history, age_s, stays):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        world.bucket.write("inbox/bell", SECRET.encode())
+        await asyncio.sleep(age_s)
+        await a.db.gc(keep_history=keep_history)
+        assert objects_with_secret(world) == ["inbox/bell"] * stays

@@ -164,6 +164,8 @@ class Database(Writes):
     set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
     verify = _blocking(AsyncDatabase.verify)
     rewind = _blocking(AsyncDatabase.rewind)
+    backup = _blocking(AsyncDatabase.backup)
+    move = _blocking(AsyncDatabase.move)
     keep_up = _blocking(AsyncDatabase.keep_up)
 
     @_documented_as(AsyncDatabase.close)

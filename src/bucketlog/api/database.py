@@ -8,7 +8,7 @@ import os
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, aclosing, asynccontextmanager, suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -33,8 +33,9 @@ from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
+from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes
-from bucketlog.errors import Corrupt, Diverged, InvalidInput, Unavailable
+from bucketlog.errors import Corrupt, Diverged, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
@@ -49,7 +50,7 @@ from bucketlog.protocol.documents import (
 )
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
-from bucketlog.snapshots.reports import Collection, Snapshot, Verification
+from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
 
 if TYPE_CHECKING:
@@ -165,7 +166,7 @@ class AsyncDatabase(AsyncWrites):
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
-            except (Unavailable, Diverged) as error:
+            except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
         held = await checkout.read(lambda view: view.status, None)
         return Status(
@@ -506,6 +507,38 @@ class AsyncDatabase(AsyncWrites):
             await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
         )
 
+    async def backup(
+        self, url: str, *, endpoint: str | None = None, profile: str | None = None, progress: Progress | None = None
+    ) -> Backup:
+        """Copy the store, with its history and jobs, to a place that can be read but takes no write.
+
+        Only what is new is sent, and each object is read back and checked. `endpoint` names another server for `url`,
+        and `profile` the AWS profile that has its credentials.
+        """
+        from bucketlog.copies.backup import back_up
+
+        async with client_at(self._checkout, url, endpoint, profile) as to:
+            return await back_up(self._checkout, to, progress)
+
+    async def move(
+        self,
+        url: str,
+        *,
+        endpoint: str | None = None,
+        profile: str | None = None,
+        message: str = "",
+        progress: Progress | None = None,
+    ) -> Move:
+        """Make `url` the store's only live place, and leave a forwarding address. The arguments are as in `backup`.
+
+        Checkouts follow by themselves, unless it is on another server. After `Unfinished`, call it again.
+        """
+        from bucketlog.copies.move import move
+
+        require_message(message)
+        async with client_at(self._checkout, url, endpoint, profile) as to:
+            return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
+
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
         """Do the merging, snapshot and collection that are due, and name those that were done.
 
@@ -530,6 +563,13 @@ def _seconds(moment: object, name: str, default: float) -> float:
     if not is_number(moment) or moment != moment:
         raise InvalidInput(f"`{name}` must be Unix seconds or a datetime, not {moment!r}.")
     return moment
+
+
+def client_at(checkout: Checkout, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
+    for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
+        if not (isinstance(text, str) and text) and (text is not None or name == "url"):
+            raise InvalidInput(f"`{name}` must be text that is not empty.")
+    return aclosing(checkout.client.at(url, endpoint, profile))
 
 
 async def _close(checkout: Checkout) -> None:

@@ -26,6 +26,7 @@ from bucketlog.errors import InvalidInput as InvalidInput
 from bucketlog.errors import JoinRefused as JoinRefused
 from bucketlog.errors import LeaseHeld as LeaseHeld
 from bucketlog.errors import LeaseLost as LeaseLost
+from bucketlog.errors import NotLive as NotLive
 from bucketlog.errors import NotRestored as NotRestored
 from bucketlog.errors import OutcomeUnknown as OutcomeUnknown
 from bucketlog.errors import Unavailable as Unavailable
@@ -36,7 +37,9 @@ from bucketlog.history.events import Difference as Difference
 from bucketlog.history.events import LineageChanged as LineageChanged
 from bucketlog.history.events import Reverted as Reverted
 from bucketlog.protocol.numbers import ExactFloat as ExactFloat
+from bucketlog.snapshots.reports import Backup as Backup
 from bucketlog.snapshots.reports import Collection as Collection
+from bucketlog.snapshots.reports import Move as Move
 from bucketlog.snapshots.reports import Recovery as Recovery
 from bucketlog.snapshots.reports import Snapshot as Snapshot
 from bucketlog.snapshots.reports import Verification as Verification

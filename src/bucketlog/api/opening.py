@@ -3,13 +3,13 @@
 import math
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, nullcontext
 from functools import wraps
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
 from bucketlog.api.blocking import Database
-from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.database import AsyncDatabase, checkout_of, client_at
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.client import BucketClient
@@ -138,6 +138,10 @@ def open_async(
 async def recover_async(
     path: Location = ".",
     *,
+    to: str | None = None,
+    endpoint: str | None = None,
+    profile: str | None = None,
+    force: bool = False,
     dry_run: bool = False,
     message: str = "",
     timeout: float = DEFAULT_TIMEOUT_S,
@@ -147,13 +151,21 @@ async def recover_async(
     """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 
     Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy.
+
+    `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
+    `backup`. The old place is closed if it can be reached. `force` neither checks nor closes it.
     """
     from bucketlog.resets.recovery import recover
 
     require_message(message)
+    if to is None and (force or endpoint is not None or profile is not None):
+        raise InvalidInput(
+            "An endpoint, a profile and force are for a recovery at another place. Give --to URL, or to=."
+        )
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
-        return await recover(checkout, message, dry_run, ambient_fences(checkout))
+        async with nullcontext() if to is None else client_at(checkout, to, endpoint, profile) as target:
+            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, force)
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import logging
+import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
@@ -115,8 +116,23 @@ class BucketClient:
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
+        self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = 0
         self.last_failure: Unknown | None = None
+
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketClient":
+        """A client of another place, which the caller must close."""
+        return BucketClient(self.bucket.at(url, endpoint, profile), self.env, self.patience_s)
+
+    async def move_to(self, bucket: Bucket) -> None:
+        """Send every later request to another place. So hold the client, and not its bucket."""
+        left, self.bucket, self.clock.bucket = self.bucket, bucket, bucket
+        self.allowed.clear()
+        self.moved_at = self.env.now()
+        await left.close()
+
+    async def aclose(self) -> None:
+        await self.bucket.close()
 
     def time(self) -> float:
         """The best guess at the bucket's clock. What starts, expires or is deleted by it asks `clock` for a bound."""
@@ -263,6 +279,25 @@ class BucketClient:
             return reply
 
         await self.until_answered(Action.WRITE, f"upload {key}", attempt)
+
+    async def swap(self, key: str, body: bytes, replaces: str) -> str | None:
+        """None once the object holds `body`. If another version came first, what to replace in its stead."""
+
+        async def attempt() -> str | Unknown | None:
+            reply = await self.bucket.put(key, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+            if isinstance(reply, Stored):
+                return None
+            if reply.hint is Hint.MISSING and replaces != CREATE:
+                return CREATE
+            if reply.hint is Hint.RACED and isinstance(found := await self.get(key), Fetched):
+                return None if found.body == body else reply if found.etag == replaces else found.etag
+            return reply
+
+        return await self.until_answered(Action.WRITE, f"write {self.bucket.url}/{key}", attempt)
+
+    async def listed(self, key: str) -> Listed | None:
+        """What a listing says of one object. That it is not listed proves nothing."""
+        return next((entry for entry in await self.listing(key) if entry.key == key), None)
 
     async def page(self, prefix: str, after: str, token: str | None, timeout_s: float) -> Page | Unknown:
         page = await self.bucket.list(prefix, after=after, token=token, timeout_s=timeout_s)

@@ -81,6 +81,13 @@ class Bucket(Protocol):
     def address(self) -> str:
         """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""
 
+    @property
+    def endpoint(self) -> str:
+        """What the settings call the server; empty for AWS. One server may have several names."""
+
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "Bucket":
+        """A new handle on another place: on the same server with the same credentials, unless told otherwise."""
+
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
     ) -> Fetched | NotModified | Unknown:

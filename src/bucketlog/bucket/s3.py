@@ -6,7 +6,7 @@ import hashlib
 import os
 import re
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import quote
 
@@ -17,7 +17,16 @@ from bucketlog.bucket.credentials import Credentials, Resolver
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
 from bucketlog.bucket.interface import CREATE, WHATEVER, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
-from bucketlog.bucket.settings import Endpoint, Settings, endpoint_variable, is_region, parse_location, proxy_for
+from bucketlog.bucket.settings import (
+    Endpoint,
+    Settings,
+    endpoint_variable,
+    is_region,
+    parse_endpoint,
+    parse_location,
+    proxy_for,
+    server_name,
+)
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
 from bucketlog.bucket.traits import TraitSource
@@ -33,6 +42,7 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
+_BEATS_A_PROFILE = "AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|(SESSION|SECURITY)_TOKEN|ENDPOINT_URL.*|(DEFAULT_)?REGION)"
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -66,6 +76,26 @@ class S3Bucket:
 
     def address(self) -> str:
         return f"{self.settings and self.settings.endpoint} {self.url}"
+
+    @cached_property
+    def endpoint(self) -> str:
+        return server_name(self._environ)
+
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "S3Bucket":
+        if (url, endpoint, profile) == (self.url, None, None):
+            return self.twin()
+        environ = dict(self._environ)
+        if profile is not None:  # variables would beat it
+            environ = {name: value for name, value in environ.items() if not re.fullmatch(_BEATS_A_PROFILE, name)}
+            environ["AWS_PROFILE"] = profile
+        if endpoint is not None:
+            parse_endpoint(endpoint, "The endpoint")
+            environ["AWS_ENDPOINT_URL_S3"] = endpoint
+        other = S3Bucket(url, self._env, environ)
+        other.traits.origin = self.traits
+        if environ == self._environ and other.location.bucket == self.location.bucket:
+            other._resolver = self._resolver.twin(other._signing_time)
+        return other
 
     def twin(self) -> "S3Bucket":
         """For another event loop. It starts with what this one has learnt, and shares nothing that changes."""

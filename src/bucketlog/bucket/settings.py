@@ -142,6 +142,14 @@ def custom_endpoint(environ: Mapping[str, str]) -> Endpoint | None:
     return parse_endpoint(url, "The profile's endpoint_url") if url else None
 
 
+def server_name(environ: Mapping[str, str]) -> str:
+    """What selects the server, without asking botocore: its address, a profile's name, or nothing for AWS."""
+    if custom := custom_endpoint(environ):
+        return custom.origin + custom.path
+    profile = _plain_profile(environ)
+    return f"the server of profile {_profile_name(environ)}" if profile is None or "services" in profile else ""
+
+
 def endpoint_variable(environ: Mapping[str, str]) -> Endpoint | None:
     for name in ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"):
         if url := environ.get(name):

@@ -64,7 +64,7 @@ class Timekeeper:
     """Times are Unix seconds. An offset is such a time less `env.now()`."""
 
     def __init__(self, bucket: Bucket, env: Environment) -> None:
-        self._bucket = bucket
+        self.bucket = bucket
         self._env = env
         self._trust = Trust.NONE
         self._trusted_offset_s = 0.0
@@ -74,7 +74,7 @@ class Timekeeper:
         self._steady_since = math.inf  # when the run of replies that agree with the newest began
 
     def note_reply(self) -> None:
-        if (date := self._bucket.time()) is None:
+        if (date := self.bucket.time()) is None:
             return
         now, error_s = self._env.now(), date - self._env.wall_time()
         offset_s = date - now
@@ -108,7 +108,7 @@ class Timekeeper:
     def time(self) -> float:
         """The best guess, for what a mistake only slows or mislabels. It is this machine's until the first reply."""
         if self._used_offset_s is None:
-            return self._bucket.time() or self._env.wall_time()
+            return self.bucket.time() or self._env.wall_time()
         return self._env.now() + self._used_offset_s
 
     def present(self) -> float:

@@ -5,6 +5,7 @@ from bucketlog.local.copy import LocalView
 from bucketlog.local.folder import kept_copies
 from bucketlog.replica.budget import Polling, uncounted_pace_s
 from bucketlog.replica.replica import NOT_RESTORED
+from bucketlog.replica.residence import anchored_at, find_moved, has_remains, is_at, new_home, not_home
 from bucketlog.replica.restore import read_manifest, read_part
 from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
 from bucketlog.replica.trail import Stretch, extend_trail
@@ -26,13 +27,19 @@ __all__ = [
     "Overtaken",
     "Polling",
     "Stretch",
+    "anchored_at",
     "as_errand",
     "borrowing_writes",
     "crowd_delay_s",
     "extend_trail",
+    "find_moved",
+    "has_remains",
+    "is_at",
     "kept_copies",
     "list_rounds",
     "naming_writes",
+    "new_home",
+    "not_home",
     "read_attachments",
     "read_manifest",
     "read_part",
@@ -40,4 +47,4 @@ __all__ = [
     "read_segment",
     "uncounted_pace_s",
     "write_ids",
-]  # fmt: skip
+]

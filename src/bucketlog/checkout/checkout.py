@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Deadline, logger
-from bucketlog.bucket.interface import CREATE, Hint, Stored
+from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored
 from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
@@ -45,6 +45,7 @@ class Health(NamedTuple):
 
     header: HeadHeader | None  # of the newest head that it has seen
     head: Head | None  # if all of that was read
+    etag: str
     confirmed_at: float  # when the last request that confirmed it was sent
     head_requests: int
     slowdown: float  # by how much failures have stretched its polls
@@ -68,7 +69,6 @@ class Checkout:
         self.folder = folder  # the .bucketlog directory
         self.store_id = store_id
         self.client = client
-        self.bucket = client.bucket
         self.env = env = client.env
         self.timeout_s = client.patience_s
         self._local = local = LocalCopy(folder, env, store_id)
@@ -95,18 +95,25 @@ class Checkout:
         self.check, self.compact, self.purge = local.check, local.compact, local.purge
         self.disk_bytes, self.view_at = local.disk_bytes, partial(view_at, client, local)
         # Writing.
+        self.require_home = partial(replica.residence.require, self.head)
         self.require_write_access = self._access.require
         self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
+        self.relocate = replica.relocate
         self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
         self.restore_salvaged = partial(restore, client, local, confirmation=None)
+
+    @property
+    def bucket(self) -> Bucket:
+        """It changes when the store moves."""
+        return self.client.bucket
 
     @property
     def health(self) -> Health:
         """Makes no request. Safe from any thread."""
         replica, follower, writer = self._replica, self._follower, self._writer
-        seen = replica.header, replica.head, replica.confirmed_at, replica.last_sent, replica.slowdown()
+        seen = replica.header, replica.head, replica.etag, replica.confirmed_at, replica.last_sent, replica.slowdown()
         written = writer.is_combining, writer.role.is_holder, replica.swapped_round, writer.builder.sealer.last_key
         return Health(*seen, follower.pace_s, follower.is_awake, replica.is_damaged, follower.error, *written)
 
@@ -238,6 +245,7 @@ class Checkout:
         if any(isinstance(fence, BorrowedFence) for fence in fences):
             borrowing_writes[write] = fences
         try:
+            await self.require_home()
             if self._access.is_doubted:
                 await self._access.require()
             return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
@@ -263,6 +271,7 @@ class Checkout:
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
+        await self.require_home()  # a copy cannot tell
         return await self._committer.outcome(id, self.timeout_s)
 
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:

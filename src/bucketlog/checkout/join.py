@@ -1,21 +1,25 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 from collections.abc import Awaitable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
+from bucketlog.protocol.places import FORWARD_BYTES, Closed, home_of, with_home
 from bucketlog.protocol.position import Position, genesis
+from bucketlog.replica.residence import find_moved, has_remains, new_home
 from bucketlog.tasks import Progress
 
 
@@ -25,13 +29,12 @@ async def create_store(client: BucketClient, folder: Path) -> None:
     with closing(LocalCopy(folder, env)) as local:
         if local.has_files():
             raise JoinRefused(f"{folder} is already a checkout, so no store was created. Use an empty folder.")
-    for trace in names.HEAD, names.LINEAGES, names.INBOX, names.HEARTBEATS:
-        async for entries in client.pages(trace):
-            if any(entry.key == trace or trace.endswith("/") for entry in entries):
-                raise _store_exists(url)
+    if await has_remains(client):
+        raise _store_exists(url)
     await require_conditional_writes(client.bucket, env, client.patience_s)
     start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.time())
-    body, may_have_landed = first_head(start).encode(), False
+    head = first_head(start)
+    body, may_have_landed = replace(head, index=with_home(head.index, await new_home(client))).encode(), False
 
     async def attempt() -> Stored | Unknown:
         nonlocal may_have_landed
@@ -100,10 +103,13 @@ async def _join(
                 checkout._access.doubt()
             checkout._replica.is_joining = True
         position = await checkout.sync()
-        if read_membership(folder) != joined:
+        if read_membership(folder) != (joined := replace(joined, url=client.bucket.url)):
             write_membership(folder, joined, env.random.randbytes(4).hex())
         if isinstance(client.bucket, S3Bucket):
             client.bucket.traits.note_in(folder)
+        if (head := checkout.health.head) and (home := home_of(head.index)):
+            with suppress(NotLive, Unavailable):  # so that its first write need not ask
+                await checkout._replica.residence.examine(home)
         return position
     finally:
         await checkout.close()
@@ -164,7 +170,7 @@ async def _bucket_position(client: BucketClient) -> Position:
 
     async def attempt() -> Position | Unknown:
         nonlocal misses
-        found = await _try_position(client)
+        found = await _try_position(client, follows=True)
         misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
         if misses >= 5:
             raise Missing(
@@ -176,13 +182,18 @@ async def _bucket_position(client: BucketClient) -> Position:
     return await client.until_answered(Action.READ, f"read {client.bucket.url}", attempt)
 
 
-async def _try_position(client: BucketClient) -> Position | Unknown:
-    reply = await client.bucket.get(names.HEAD, length=4096, timeout_s=REQUEST_TIMEOUT_S)
+async def _try_position(client: BucketClient, follows: bool = False) -> Position | Unknown:
+    reply = await client.bucket.get(names.HEAD, length=FORWARD_BYTES, timeout_s=REQUEST_TIMEOUT_S)
     if isinstance(reply, Unknown):
         return reply
     try:
         return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header.position
     except Corrupt as error:
+        if follows and isinstance(error, Closed):
+            if isinstance(moved := await find_moved(client.bucket, error, client.env), Unknown):
+                return moved
+            await client.move_to(moved)
+            return await _try_position(client)
         return Unknown(Hint.FAILED, f"head: {error}")
 
 

@@ -64,6 +64,7 @@ async def work(
         return ledger.taking_back(entry, checkout.client.clock.latest())
 
     await checkout.sync()
+    await checkout.require_home()
     checkout.follow()
     runner = Runner(parts, concurrency)
     sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())

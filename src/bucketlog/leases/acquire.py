@@ -126,6 +126,7 @@ async def acquire(
 ) -> HeldLease:
     """Wait for the lease, and take it over if its holder has stopped. Raises `LeaseHeld` only on evidence."""
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
+    await checkout.require_home()
     contender = _Contender(checkout, name, ttl_s, fences)
     try:
         return await contender.acquire(wait_s)

@@ -10,11 +10,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt
 from bucketlog.leases.grants import RECOVERY, Grant, open_grants
-from bucketlog.leases.heartbeat import Damaged, Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import Damaged, Departed, Heartbeat, Renewed, Revoked
 from bucketlog.leases.notes import leases_folder, write_note
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.names import HEARTBEATS, round_of
@@ -125,9 +125,10 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
     """Test what was observed with a swap, which fails if the holder has renewed since."""
     if observations.time_left_s(grant) > 0:
         return Liveness.HELD
+    place = checkout.bucket
     reply = await Heartbeat(checkout, grant).revoke(observations.of(grant).etag)
     if isinstance(reply, Stored):
-        return Liveness.REVOKED
+        return await _revoked_at(place, checkout)
     checkout.client.note_failure("revoke a lease", reply)
     if reply.hint is Hint.MISSING:  # perhaps deleted by hand after a renewal, so the wait starts again
         observations.note(grant, CREATE)
@@ -136,6 +137,12 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
         if finding is Liveness.REVOKED or observations.time_left_s(grant) > 0:
             return finding
     return Liveness.UNKNOWN
+
+
+async def _revoked_at(place: Bucket, checkout: Checkout) -> Liveness:
+    """A heartbeat speaks for its holder only while the store is at that place."""
+    await checkout.sync()
+    return Liveness.REVOKED if checkout.bucket is place else Liveness.UNKNOWN
 
 
 async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
@@ -149,9 +156,12 @@ async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
 
 async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Liveness, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
+    place = checkout.bucket
     match await Heartbeat(checkout, grant).read():
         case Revoked():
-            return Liveness.REVOKED, False
+            return await _revoked_at(place, checkout), False
+        case Departed():
+            return Liveness.UNKNOWN, False
         case Renewed(etag):
             observations.note(grant, etag)
             return Liveness.HELD, True

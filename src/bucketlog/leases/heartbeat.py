@@ -7,7 +7,7 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
-from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Page, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Page, Stored, Unknown
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
@@ -17,6 +17,8 @@ from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap, wrap
 
 _REVOKED: Final = b"revoked"
+_DEPARTED: Final = b"left at "
+_ARRIVED: Final = b"came at "
 _COUNTER_BYTES: Final = 8
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
@@ -25,7 +27,7 @@ _MOST_WAITS = 4
 
 class Renewed(Struct, frozen=True):
     etag: str
-    counter: int  # equal bytes share an ETag, so no two renewals may have the same
+    counter: int  # equal bytes share an ETag, so no two renewals may have the same; 0 in a move's `arrival`
 
 
 class Revoked(Struct, frozen=True):
@@ -38,13 +40,31 @@ class Damaged(Struct, frozen=True):
     etag: str
 
 
+class Departed(Struct, frozen=True):
+    """The store has left this place, and no renewal can succeed here."""
+
+
+def departure(store_id: bytes, key: str, round: int) -> bytes:
+    """For the place that a store leaves at that round, where a holder that does not follow must lose its lease."""
+    return _marker(store_id, key, _DEPARTED, round)
+
+
+def arrival(store_id: bytes, key: str, round: int) -> bytes:
+    """For the new place. No watcher has seen this version, so each starts its count again."""
+    return _marker(store_id, key, _ARRIVED, round)
+
+
+def _marker(store_id: bytes, key: str, word: bytes, round: int) -> bytes:
+    return wrap(Kind.HEARTBEAT, store_id, NO_LINEAGE, key.rpartition("-")[2].encode() + word + b"%d" % round)
+
+
 class Heartbeat:
     """One grant's object. Each method makes its request once."""
 
-    def __init__(self, checkout: Checkout, terms: Terms, bucket: Bucket | None = None) -> None:
-        """`bucket` is for use on another loop than the checkout's."""
+    def __init__(self, checkout: Checkout, terms: Terms, side: SideLoop | None = None) -> None:
+        """`side` is for use on another loop than the checkout's."""
         self._checkout = checkout
-        self._bucket = bucket or checkout.bucket
+        self._through = side or checkout
         self._token = terms.token.encode()
         self.key = terms.heartbeat
 
@@ -55,13 +75,15 @@ class Heartbeat:
 
     async def renew(self, counter: int, replaces: str, timeout_s: float) -> Stored | Unknown:
         body = self._encode(counter.to_bytes(_COUNTER_BYTES))
-        return await self._bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
+        return await self._through.bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
 
     async def revoke(self, replaces: str) -> Stored | Unknown:
-        return await self._bucket.put(self.key, self._encode(_REVOKED), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+        return await self._through.bucket.put(
+            self.key, self._encode(_REVOKED), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S
+        )
 
-    async def read(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Renewed | Revoked | Damaged | Unknown:
-        reply = await self._bucket.get(self.key, timeout_s=timeout_s)
+    async def read(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Renewed | Revoked | Departed | Damaged | Unknown:
+        reply = await self._through.bucket.get(self.key, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             return await self._explain_denial(reply, timeout_s) if reply.hint is Hint.DENIED else reply
         if not isinstance(reply, Fetched):
@@ -73,11 +95,15 @@ class Heartbeat:
         if not payload.startswith(self._token):
             return Damaged(reply.etag)
         state = payload.removeprefix(self._token)
-        return Revoked() if state == _REVOKED else Renewed(reply.etag, int.from_bytes(state))
+        if state == _REVOKED:
+            return Revoked()
+        if state.startswith(_DEPARTED):
+            return Departed()
+        return Renewed(reply.etag, 0 if state.startswith(_ARRIVED) else int.from_bytes(state))
 
     async def written_at(self, if_absent: float) -> float | None:
         """By the bucket's clock, and from a listing, so only ever a hint. None if there is none to be had."""
-        page = await self._bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
+        page = await self._through.bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(page, Unknown):
             return None
         try:
@@ -87,11 +113,11 @@ class Heartbeat:
 
     async def delete(self) -> None:
         """Only once the grant is closed or refused. What one try leaves behind, a sweeper deletes."""
-        await self._bucket.delete([self.key], timeout_s=_DELETE_TIMEOUT_S)
+        await self._through.bucket.delete([self.key], timeout_s=_DELETE_TIMEOUT_S)
 
     async def _explain_denial(self, denial: Unknown, timeout_s: float) -> Unknown:
         """Under a narrow policy S3 answers 403 for a missing key."""
-        page = await self._bucket.list(self.key, timeout_s=timeout_s)
+        page = await self._through.bucket.list(self.key, timeout_s=timeout_s)
         if isinstance(page, Page) and not page.entries and page.next_token is None:
             return Unknown(Hint.MISSING, denial.detail)
         return denial
@@ -109,7 +135,7 @@ class Renewal:
     def __init__(self, checkout: Checkout, side: SideLoop, terms: Terms, deadline: LeaseDeadline) -> None:
         self._env = checkout.env
         self._side = side
-        self._heartbeat = Heartbeat(checkout, terms, side.bucket)
+        self._heartbeat = Heartbeat(checkout, terms, side)
         self._deadline = deadline
         self._timing = deadline.timing
         self._etag = CREATE
@@ -168,9 +194,12 @@ class Renewal:
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
             match await self._heartbeat.read(timeout_s):
                 case Renewed(etag, found_counter):
+                    self._etag = etag  # a move's too; a late answer costs only one more try
                     self._confirm(found_counter, etag)
                 case Revoked():
                     self._deadline.end("it was revoked")
+                case Departed():
+                    self._side.start(self._side.follow_move)
 
     def _confirm(self, counter: int, etag: str) -> None:
         if (sent_at := self._unconfirmed.get(counter)) is not None:

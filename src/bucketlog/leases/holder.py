@@ -40,6 +40,7 @@ class HeldLease:
     def __init__(self, checkout: Checkout, side: SideLoop, name: str, terms: Terms) -> None:
         self._checkout = checkout
         self._side = side
+        self._asked_at = checkout.bucket
         self.state = LeaseState.PENDING
         self.grant = Grant(**asdict(terms), name=name)
         self.name, self.key, self.ttl_s = name, self.grant.key, terms.ttl_s
@@ -70,6 +71,8 @@ class HeldLease:
         await self.deadline.ended()
 
     def note_granted(self, decision: Decision) -> None:
+        if self._renewal.has_written and self._checkout.bucket is not self._asked_at:
+            self.stop("the store moved while it was being granted")  # the move may not have known of its heartbeat
         self.grant, self.lineage = replace(self.grant, generation=decision.commit), decision.lineage
         self.state = LeaseState.HELD
 

@@ -21,6 +21,7 @@ from bucketlog.leases.grants import Terms
 from bucketlog.leases.holder import HeldLease, LeaseState
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.position import Position
@@ -69,6 +70,7 @@ class Holdings:
             lease.stop("its checkout was closed")
         self._side.cancel(self._tick)
         self._side.cancel(self._check_head)
+        self._side.cancel(self._side.follow_move)
         self._side.close()
 
     def _granted(self) -> list[HeldLease]:
@@ -154,6 +156,9 @@ class Holdings:
         reply = await self._side.bucket.get(names.HEAD, length=length, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             self._side.note_failure("read head", reply)
+        if isinstance(reply, Fetched) and kind_of(reply.body) == Kind.CLOSED:
+            self._side.start(self._side.follow_move)
+            return None
         return HeadBytes(reply.body) if isinstance(reply, Fetched) else None
 
     def _judge(self, lease: HeldLease, position: Position, head: Head | None, sent_at: Moment) -> None:

@@ -8,9 +8,13 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket, Unknown
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
+from bucketlog.bucket.interface import Bucket, Fetched, Unknown
 from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.checkout import find_moved
+from bucketlog.errors import Corrupt, NotLive
+from bucketlog.protocol import names
+from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
 from bucketlog.tasks import Signal, stop
 
 Work = Callable[[], Coroutine[Any, Any, None]]
@@ -73,13 +77,33 @@ class SideLoop:
         self._home = self._loop = asyncio.get_running_loop()
         self._tasks: dict[Work, asyncio.Task[None]] = {}
         self._closed = asyncio.Event()
-        self.bucket: Bucket = client.bucket
+        self._twin_of = client.bucket
+        self._buckets = [client.bucket]  # the last is in use
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
         if isinstance(client.bucket, S3Bucket):
-            self.bucket, self._loop = client.bucket.twin(), asyncio.new_event_loop()
+            self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             client.env.start_thread("bucketlog leases", self._run)
+
+    @property
+    def bucket(self) -> Bucket:
+        """Only for that loop. It goes where the checkout's has moved to."""
+        if (moved := self._client.bucket) is not self._twin_of:
+            self._twin_of = moved
+            self._buckets.append(moved.at(moved.url))
+        return self._buckets[-1]
+
+    async def follow_move(self) -> None:
+        """Leave a closed place without waiting for the checkout's loop."""
+        bucket = self.bucket
+        reply = await bucket.get(names.HEAD, length=FORWARD_BYTES, timeout_s=REQUEST_TIMEOUT_S)
+        with suppress(Corrupt, NotLive):  # the leases will end in their time
+            try:
+                plain_head(reply.body if isinstance(reply, Fetched) else b"")
+            except Closed as closed:
+                if not isinstance(moved := await find_moved(bucket, closed, self._client.env), Unknown):
+                    self._buckets.insert(self._buckets.index(bucket) + 1, moved)
 
     def start(self, work: Work) -> None:
         """Run `work` there, unless it is running."""
@@ -120,5 +144,6 @@ class SideLoop:
     async def _serve(self) -> None:
         await self._closed.wait()
         await stop(*self._tasks.values())
-        await self.bucket.close()
+        for bucket in self._buckets:
+            await bucket.close()
         await asyncio.sleep(0)  # in which its sockets close

@@ -49,6 +49,8 @@ async def collect(
 
     One that someone asked for leaves a commit in their name if it drops history.
     """
+    if not dry_run:
+        await checkout.require_home()
     before = await checkout.head()
     collector = _Collector(checkout, before, history_s, remember, fences)
     if dry_run:
@@ -142,11 +144,11 @@ class _Collector:
 
     async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
         async def find(head: Head) -> tuple[Head, list[Listed]]:
-            is_garbage = await _garbage_test(self._client, head := edited(head), self._history_s)
+            is_garbage = await garbage_test(self._client, head := edited(head), self._history_s)
             return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
-        return head, garbage + await _leftovers(self._client, head)
+        return head, garbage + await _leftovers(self._client, head, self._history_s)
 
     def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
         began_at = self._before.position.round  # a rehearsal cannot foresee what its own rounds leave behind
@@ -155,7 +157,7 @@ class _Collector:
         return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
 
 
-async def _garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
+async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
     """Raises unless every manifest was read."""
     index = head.index
     needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
@@ -180,7 +182,7 @@ async def _garbage_test(client: BucketClient, head: Head, history_s: float) -> C
     return is_garbage
 
 
-async def _leftovers(client: BucketClient, head: Head) -> list[Listed]:
+async def _leftovers(client: BucketClient, head: Head, history_s: float) -> list[Listed]:
     """Objects that the log never refers to. Deleting one too soon would cost only a retry."""
     tuning, now = client.env.tuning, client.time()
 
@@ -196,7 +198,10 @@ async def _leftovers(client: BucketClient, head: Head) -> list[Listed]:
     probes = [entry for entry in await client.listing(names.PROBES) if _OWN_PROBE.fullmatch(entry.key)]
     found = [entry for entry in probes if age_s(entry) > _PROBE_LIFETIME_S]
     found += [entry for entry in await client.listing(census.MARKERS) if census.is_stale(entry.key, now, tuning)]
-    posts = [entry for entry in await client.listing(names.INBOX) if is_dead_post(entry)]
+    inbox = await client.listing(names.INBOX)
+    bell_s = min(tuning.proposal_lifetime_s, history_s) or -math.inf  # it holds a copy of a post
+    found += [entry for entry in inbox if entry.key == names.BELL and age_s(entry) > bell_s]
+    posts = [entry for entry in inbox if is_dead_post(entry)]
     # Deletes count against the bucket's write limit, so in a burst they wait, unless it never ends.
     spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) else -math.inf
     return found + [post for post in posts if age_s(post) > spared_s]

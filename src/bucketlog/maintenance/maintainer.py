@@ -105,6 +105,7 @@ class Maintainer:
 
     async def _keep_up(self) -> bool:
         generation = self._holder()
+        await self._checkout.require_home()
         if not self._checkout.health.swapped_round:
             await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
         done = await keep_up(self._checkout)

@@ -34,6 +34,12 @@ class Kind(enum.IntEnum):
     CENSUS = 8
     LOCAL_STATE = 9
     OUTLINE = 10
+    BACKUP = 11
+    CLOSED = 12
+
+
+# A reader of format 1 would take a backup or a closed place for a live store, or for one to recover.
+_VERSIONS: Final[dict[int, int]] = {Kind.BACKUP: 2, Kind.CLOSED: 2}
 
 
 class Envelope(msgspec.Struct, frozen=True):
@@ -43,8 +49,14 @@ class Envelope(msgspec.Struct, frozen=True):
 
 
 def wrap(kind: Kind, store_id: bytes, lineage: bytes, payload: bytes) -> bytes:
-    covered = _HEADER.pack(_MAGIC, FORMAT_VERSION, kind, store_id, lineage, len(payload)) + payload
+    version = _VERSIONS.get(kind, FORMAT_VERSION)
+    covered = _HEADER.pack(_MAGIC, version, kind, store_id, lineage, len(payload)) + payload
     return covered + xxh3_128_digest(covered)
+
+
+def kind_of(data: bytes) -> int | None:
+    """What the envelope that `data` starts with claims to be, before any check."""
+    return _HEADER.unpack_from(data)[2] if len(data) >= _HEADER.size and data.startswith(_MAGIC) else None
 
 
 def unwrap_first(kind: Kind, data: bytes) -> Envelope:
@@ -56,7 +68,7 @@ def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     end = _HEADER.size + size
     if xxh3_128_digest(memoryview(data)[:end]) != data[end : end + _CHECKSUM_BYTES]:
         raise Corrupt(f"the {name} fails its checksum")
-    if version != FORMAT_VERSION:
+    if version != _VERSIONS.get(found_kind, FORMAT_VERSION):
         raise Error(f"this store uses format {version}, and this bucketlog reads {FORMAT_VERSION}. Upgrade bucketlog.")
     if found_kind != kind:
         raise Corrupt(f"the object is not a {name}")

@@ -12,6 +12,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, pack, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.frames import Frame, require_chained, whole_frames
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
+from bucketlog.protocol.places import plain_head
 from bucketlog.protocol.position import Position
 from bucketlog.tuning import Tuning
 
@@ -94,7 +95,7 @@ class HeadBytes:
     """A leading range of one version of `head`, decoded only as far as it is needed."""
 
     def __init__(self, data: bytes) -> None:
-        envelope = unwrap_first(Kind.FRONT, data)
+        envelope = unwrap_first(Kind.FRONT, data := plain_head(data))
         self.header = unpack(envelope.payload, HeadHeader)
         self.frames_at = ENVELOPE_BYTES + len(envelope.payload)
         self._index_at = self.frames_at + self.header.frames_bytes

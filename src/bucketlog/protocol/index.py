@@ -17,7 +17,7 @@ DEFAULT_HISTORY_S = 14 * 86400.0
 class Lineage(Struct, frozen=True, array_like=True):
     id: bytes
     fork: Position | None  # the last position of its parent that it builds on; None for the first lineage
-    cause: str  # "init", "rewind" or "recover"
+    cause: str  # "rewind" or "recover"; for the first, "init" and the store's home
     commit: int = 0  # the commit that started it
     went_back_to: int = 0  # the commit whose records it started from
     # After a rollback, the bucket may have given these rounds to commits that the recovery left out.

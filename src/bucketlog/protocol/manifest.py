@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 from msgspec.structs import replace
+from xxhash import xxh3_128_digest
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
@@ -33,6 +34,11 @@ class PartRef(Struct, frozen=True, array_like=True, gc=False):
             return self
         digest = int.from_bytes(self.digest) + 2 * version * int.from_bytes(self.imported)
         return replace(self, version=version, digest=digest_bytes(digest))
+
+    def verified(self, data: bytes) -> bytes:
+        if xxh3_128_digest(data) != self.checksum:  # a fifth of a millisecond: less than a trip to a thread
+            raise Corrupt("the part fails its checksum")
+        return data
 
     @property
     def content(self) -> tuple[bytes, int]:

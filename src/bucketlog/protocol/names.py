@@ -9,6 +9,8 @@ from bucketlog.protocol.position import Position
 HEAD: Final = "head"
 LINEAGES: Final = "lineages/"
 TRAIL: Final = LINEAGES + "trail"  # where every writer's policy lets it write
+ANCHOR: Final = LINEAGES + "anchor"
+OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"
 HEARTBEATS: Final = "leases/"

@@ -13,16 +13,19 @@ from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
-from bucketlog.protocol import names
+from bucketlog.local.folder import read_membership, write_membership
+from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import Head, HeadHeader, newest_frames
 from bucketlog.protocol.head_read import Finding, Gap, HeadRead, Step, leads_from
+from bucketlog.protocol.places import Closed, needs_all_of_head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.budget import may_change_polling
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.poll_pace import HEADER_BYTES, Failures, Growth, Heat
+from bucketlog.replica.residence import Residence, find_moved
 from bucketlog.replica.rounds import read_attachments, read_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.tasks import Signal, retrieve_failure, stop
@@ -63,6 +66,7 @@ class Replica:
         self._objects = SharedObjects(client, local.files.shared, store_id)
         self.catch_up = CatchUp(client, local, self._objects)
         self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
+        self.residence = Residence(client, local.folder)
 
         # The newest head that this process has seen, which the local copy has reached unless a write to it failed.
         self.header: HeadHeader | None = None
@@ -220,6 +224,14 @@ class Replica:
                         return decision
         return None
 
+    async def relocate(self, bucket: Bucket) -> None:
+        """Read and write at another place from now on, as will the checkout's later processes."""
+        await self._client.move_to(bucket)
+        with suppress(DiskError):  # they would follow the forwarding address
+            if membership := read_membership(self._local.folder):
+                token = self._env.random.randbytes(4).hex()
+                write_membership(self._local.folder, replace(membership, url=bucket.url), token)
+
     async def close(self) -> None:
         self._leave_bulletin()
         await stop(self._polling)
@@ -275,11 +287,13 @@ class Replica:
             failure = reply if isinstance(reply, Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
             self._client.note_failure("read head", failure)
             return False
+        if len(reply.body) < reply.object_size and needs_all_of_head(reply.body):
+            return not read.is_whole and await self._read_head(whole=True)
         try:
             found = read.classify(reply.body, reply.object_size)
         except Corrupt as error:
             self._client.note_failure("read head", Unknown(Hint.FAILED, f"head: {error}"))
-            return False
+            return isinstance(error, Closed) and await self._follow_move(error)
         if found.step in (Step.FILL, Step.REREAD):
             self.growth.note(found.header.position, request.sent_at)
             if can_wait and found.header.is_crowded(self._client.time(), self._env.tuning):
@@ -323,6 +337,15 @@ class Replica:
         now = self._env.now()
         spare_bytes = _SPARE_BYTES if now - self._awaited_at < _AWAITED_S or now - since > _SELDOM_S else 0
         return self.growth.likely_bytes(now - since, self._client.distance_s) + spare_bytes
+
+    async def _follow_move(self, closed: Closed) -> bool:
+        if closed.store_id != self.store_id:
+            raise divergence.diverged(f"the bucket has the forwarding address of store {closed.store_id.hex()}")
+        if isinstance(moved := await find_moved(self._client.bucket, closed, self._env), Unknown):
+            self._client.note_failure("follow the store", moved)
+            return False
+        await self.relocate(moved)
+        return await self._read_head(whole=True)
 
     async def _take(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         match found.step, found.head:

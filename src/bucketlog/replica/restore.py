@@ -6,8 +6,6 @@ from contextlib import aclosing
 from functools import partial
 from typing import Final
 
-from xxhash import xxh3_128_digest
-
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
@@ -31,12 +29,7 @@ async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest
 
 
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:
-    def verified(data: bytes) -> bytes:
-        if xxh3_128_digest(data) != ref.checksum:  # a fifth of a millisecond: less than a trip to a thread
-            raise Corrupt("the part fails its checksum")
-        return data
-
-    return await client.read(ref.key, verified)
+    return await client.read(ref.key, ref.verified)
 
 
 async def restore(

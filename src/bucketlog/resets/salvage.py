@@ -15,7 +15,6 @@ from bucketlog.protocol.frames import Frame, decode_frames, whole_frames
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.snapshots.verification import listed
 from bucketlog.tasks import in_lanes
 
 
@@ -42,7 +41,7 @@ class Salvage:
         """With `may_skip`, a snapshot can bridge rounds that are gone, though nothing proves that it follows."""
         after = self._checkout.position.round
         named = [(names.round_of(entry.key) or 0, entry.key) for entry in await self._client.listing(names.LINEAGES)]
-        self.highest_round = max(named, default=(0, ""))[0]
+        self.highest_round, self._spans = max([self.highest_round, *(round for round, _ in named)]), []
         later = [key for round, key in sorted(named) if round > after]
         await in_lanes([key for key in later if "/segments/" in key], self._note_segment)
         await self._note_remains(damaged_head)
@@ -59,7 +58,7 @@ class Salvage:
         except Corrupt:
             pass
         except Missing as missing:
-            if await listed(self._client, missing.key):
+            if await self._client.listed(missing.key):
                 raise
 
     async def _read(self, key: str) -> list[Frame]:

@@ -34,4 +34,5 @@ async def current(checkout: Checkout) -> tuple[Head, LocalView]:
         await checkout.env.offload(partial(checkout.check, thorough=False))
         return head, checkout.view()
 
+    await checkout.require_home()  # before anything is uploaded
     return await checkout.repairing(checked)

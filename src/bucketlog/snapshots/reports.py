@@ -40,6 +40,24 @@ class Recovery(Struct, frozen=True):
     replaced_head: str | None = None  # the object that holds a copy of the `head` that was there
 
 
+class Backup(Struct, frozen=True):
+    url: str
+    commit: int  # the newest that it holds
+    lineage: str
+    oldest_commit: int
+    objects: int  # that had to be sent
+    bytes: int
+    deleted_objects: int  # that the store no longer keeps
+
+
+class Move(Struct, frozen=True):
+    url: str
+    commit: int  # the first at the new place
+    lineage: str
+    objects: int  # that had to be sent
+    bytes: int
+
+
 def spell_span(seconds: float) -> str:
     """Exactly, and as `--keep-history` takes it."""
     for unit, length_s in ("d", 86400), ("h", 3600), ("m", 60):

@@ -4,8 +4,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import pairwise
 
-from bucketlog.bucket.client import BucketClient, Missing
-from bucketlog.bucket.interface import Listed
+from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.view import digest_of
@@ -59,11 +58,6 @@ async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verifi
     )
 
 
-async def listed(client: BucketClient, key: str) -> Listed | None:
-    """A second opinion on an object that cannot be read."""
-    return next((entry for entry in await client.listing(key) if entry.key == key), None)
-
-
 class _Inspection:
     """Objects that have passed are not read again in a later pass."""
 
@@ -94,7 +88,7 @@ class _Inspection:
         try:
             await check()
         except Missing as error:  # it names the object, which tells one pass's loss from the next one's
-            if error.key and await listed(self._client, error.key):
+            if error.key and await self._client.listed(error.key):
                 raise  # it is there, and only reading it failed
             self._problems.append(f"{what}, or an object that it refers to, cannot be found ({error.problem})")
         except Corrupt as error:

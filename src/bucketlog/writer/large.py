@@ -39,6 +39,8 @@ class Log(Protocol):
 
 
 class LargeWrite(abc.ABC):
+    keeps_turn = False  # its caller needs the next swap too
+
     def __init__(self, at: Position) -> None:
         self.at = at  # it has taken in the log up to here
         self.payloads: dict[str, bytes] = {}  # of its attachment

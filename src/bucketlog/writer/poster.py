@@ -67,6 +67,8 @@ class Poster:
         heard_s = self._answer_s(info) + 1.5 * distance_s
 
         def is_due(write: Write) -> bool:
+            if write.posted_at < self._client.moved_at:  # to an inbox that nobody reads any more
+                return True
             if info.combiner and not write.wants_turn:
                 return now - write.posted_at > listed_s
             return now - write.rung_at > heard_s

@@ -36,6 +36,7 @@ class RoundBuilder:
         self._client = client
         self._tuning = client.env.tuning
         self._local = local
+        self._residence = replica.residence
         self._is_checked = False
         self.preparations = Preparations(client, local, replica, progressed)
         self._right_of_way = RightOfWay()
@@ -74,7 +75,7 @@ class RoundBuilder:
         if not self._is_checked:
             self._local.check_digests()  # records that no commit holds must never be published
             self._is_checked = True
-        index = self.sealer.index_of(head)
+        index = self._residence.admit(self.sealer.index_of(head))
         if agenda.large:
             draft, index = agenda.large.draft(agenda.proposals[0], view, recent, index)
             payloads = agenda.large.payloads

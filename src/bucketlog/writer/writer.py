@@ -266,7 +266,9 @@ class Writer:
         )
         is_recent = self._client.time() - at.time < 2 * _LINGER_S + info.turn_ms / 1000
         guest = guest if guest and guest.writer not in (self._id, info.combiner) else None
-        await self._swap(head, etag, writes, agenda, recent, swapper.info_after(info, is_recent, guest))
+        if not (self.role is Role.GUEST and agenda.large and agenda.large.keeps_turn):
+            info = swapper.info_after(info, is_recent, guest)
+        await self._swap(head, etag, writes, agenda, recent, info)
         self._poster.note_take_over()
 
     async def _prepare_to_leave(self, head: Head, has_posted: bool) -> tuple[list[Proposal], Post | None]:

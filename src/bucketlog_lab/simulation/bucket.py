@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
+from copy import copy
 from datetime import UTC, datetime
 from hashlib import md5
 from random import Random
@@ -57,6 +58,7 @@ class VirtualBucket:
         """A request takes 0.5 to 1.5 times `latency_s`, unless the profile is "s3"."""
         self.url = url
         self.endpoint = "virtual"
+        self.places = {(self.endpoint, url): self}  # by endpoint and URL, with every other that `place` has made
         self.profile = profile
         self.latency_s = latency_s
         self.distances_s: dict[str, float] = {}  # by machine: added to each of its round trips
@@ -79,6 +81,15 @@ class VirtualBucket:
 
     def client(self, name: str = "client") -> "BucketClient":
         return BucketClient(self, name)
+
+    def place(self, url: str, endpoint: str | None = None) -> "VirtualBucket":
+        """Another prefix, empty at first. It has its own objects and hooks, and shares all else, faults included."""
+        address = self.endpoint if endpoint is None else endpoint, url
+        if address not in self.places:
+            place = self.places[address] = copy(self)
+            (place.endpoint, place.url), place.objects = address, {}
+            place.on_write = place.on_delete = place.may_write = None
+        return self.places[address]
 
     def inject(self, kind: str, method: str | None = None, prefix: str = "", **aim: Any) -> Fault:
         """Add a `Fault`. The first that strikes a request is the only one."""
@@ -159,13 +170,16 @@ class BucketClient:
     """Implements `Bucket`. A request that has been sent goes on without its sender."""
 
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
-        self.url = bucket.url
+        self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
         self._bucket = bucket
         self._clock_offset_s: float | None = None
 
     def address(self) -> str:
         return f"{self._bucket.endpoint} {self.url}"
+
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketClient":
+        return self._bucket.place(url, endpoint).client(self.name)
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None

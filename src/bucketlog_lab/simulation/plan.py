@@ -76,6 +76,7 @@ STRICT_THEMES: dict[str, tuple[str, ...]] = {
     "delays": ("work", SUBMIT_FOR_LATER, "wrong machine date"),
     "schedules": (KEEP_SCHEDULE, "wrong date", "whole outage", "crash"),
 }
+RELOCATE = "back up and move"
 _SCHEDULE_STRETCH = 20  # slots are minutes apart
 
 
@@ -96,6 +97,7 @@ class Plan:
     neighbours: int  # how many of the first members share one machine and its cache
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
     distances_s: list[float]  # of the machines in turn: added to each round trip
+    relocates: bool = False  # the store is backed up and moved
 
     @classmethod
     def of(cls, seed: int, activities: Iterable[str], faults: Iterable[str], only: Collection[str] = ()) -> "Plan":
@@ -124,6 +126,8 @@ class Plan:
         if only := only or STRICT_THEMES.get(theme or "", ()):
             doing, fearing_only = ({name: 1.0 for name in table if name in only} for table in (activities, faults))
             plan = replace(plan, activities=doing, faults=fearing_only, loses_bucket=False)
+        if RELOCATE in only or not (only or plan.loses_bucket or Random(f"relocates {seed}").random() > 0.15):
+            plan = replace(plan, relocates=True)
         if KEEP_SCHEDULE in only:
             fault_phase_s, gap_s = plan.fault_phase_s * _SCHEDULE_STRETCH, plan.fault_gap_s * _SCHEDULE_STRETCH
             plan = replace(plan, fault_phase_s=fault_phase_s, fault_gap_s=gap_s, processes=[1, 1])

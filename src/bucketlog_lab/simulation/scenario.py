@@ -26,6 +26,7 @@ from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member
 from bucketlog_lab.simulation.loop import Stuck, run, running_loop, true_time
 from bucketlog_lab.simulation.plan import Plan
 from bucketlog_lab.simulation.probes import counting
+from bucketlog_lab.simulation.relocation import Relocator
 from bucketlog_lab.simulation.witness import Witness
 from bucketlog_lab.simulation.world import Node, World
 
@@ -86,6 +87,8 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     working = [asyncio.create_task(fleet.run())]
     if plan.loses_bucket:
         working.append(asyncio.create_task(lose_and_recover(stage, plan, fleet)))
+    if plan.relocates:
+        working.append(asyncio.create_task(Relocator(stage, plan, fleet).run()))
     await FaultPhase(stage, plan, fleet).run(FAULTS)
     stage.is_fault_phase = False
     stage.note("the fault phase is over")

@@ -6,17 +6,22 @@ nothing is forgotten before its time, and no job's output is logged.
 
 import json
 from collections import defaultdict
+from functools import partial
 
 from bucketlog.jobs.keys import JOB
 from bucketlog.leases.grants import lease_key
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
+from bucketlog.protocol.places import handover_in
 from bucketlog.protocol.records import SYSTEM
-from bucketlog_lab.checker.events import Logged
+from bucketlog_lab.checker.events import Logged, Troubled
+from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
+from bucketlog_lab.simulation.relocation import BACKUP, COPY, PLACES
 
 _GRANTS = lease_key("")
 
@@ -24,21 +29,27 @@ _GRANTS = lease_key("")
 class Witness:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
-        self._bucket = stage.world.bucket
-        self._bucket.on_write, self._bucket.on_delete = self._on_write, self._on_delete
+        self._bucket = stage.world.bucket  # the place that is live, or was last
+        self._closed_at: float | None = None
+        for place in map(self._bucket.place, (*PLACES, BACKUP, COPY)):
+            place.on_write, place.on_delete = partial(self._on_write, place), partial(self._on_delete, place)
+        self._backed_up: dict[str, set[str]] = {}  # what each backup needs
         self._head: Head | None = None
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
 
-    def _on_delete(self, key: str) -> None:
+    def _on_delete(self, place: VirtualBucket, key: str) -> None:
         self._stage.reached[f"deleted: {_folder(key)}"] += 1
-        if key in self._needed and not self._stage.is_bucket_lost:
+        needed = self._needed if place is self._bucket else self._backed_up.get(place.url, ())
+        if key in needed and not self._stage.is_bucket_lost:
             self._stage.fail("live object deleted", f"head needs {key}")
 
-    def _on_write(self, key: str, body: bytes) -> None:
+    def _on_write(self, place: VirtualBucket, key: str, body: bytes) -> None:
         if key != names.HEAD:
             self._stage.reached[f"written: {_folder(key)}"] += 1
+            return
+        if not self._is_next_head(place, body):
             return
         before, head = self._head, HeadBytes(body).whole()
         self._head, self._stage.round = head, head.position.round
@@ -53,12 +64,34 @@ class Witness:
         self._stage.reached.update(f"verdict: {verdict}" for verdict in verdicts)
         self._count_changes(before, head)
         self._attachments[frame.round] = frame.attachment_keys()
-        self._require_objects(head)
+        self._needed = self._require_objects(place, head)
         self._require_history(before, head)
         if frame.is_reset:
             self._record_reset(before, head, frame)
         else:
             self._record_commits(head, frame)
+
+    def _is_next_head(self, place: VirtualBucket, body: bytes) -> bool:
+        """False for a backup's and a closed place's. At most one place may take rounds."""
+        stage, kind, is_open = self._stage, kind_of(body), self._closed_at is None
+        if kind == Kind.CLOSED:
+            self._closed_at = true_time()
+            if place is not self._bucket or HeadBytes(handover_in(body).head).whole() != self._head:
+                stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
+        elif kind == Kind.BACKUP and place is not self._bucket:
+            self._backed_up[place.url] = set()
+            if len(body) > ENVELOPE_BYTES:
+                self._backed_up[place.url] = self._require_objects(place, HeadBytes(body).whole())
+                stage.reached["backed up"] += 1
+        elif kind == Kind.FRONT and is_open == (place is self._bucket):
+            if self._closed_at is not None:
+                stage.events.append(Troubled(began=self._closed_at, at=true_time()))
+                self._backed_up[place.url] = self._backed_up[self._bucket.url] = set()
+            self._bucket, self._closed_at = place, None
+            return True
+        else:
+            stage.fail("two live stores", f"{place.url} took a head while the store was at {self._bucket.url}")
+        return False
 
     def _count_changes(self, before: Head, head: Head) -> None:
         old, new, reached = before.index, head.index, self._stage.reached
@@ -75,22 +108,26 @@ class Witness:
         }
         reached.update(f"log: {what}" for what, did in happened.items() if did)
 
-    def _require_objects(self, head: Head) -> None:
-        index, objects = head.index, self._bucket.objects
+    def _require_objects(self, place: VirtualBucket, head: Head) -> set[str]:
+        index, objects = head.index, place.objects
+        # A backup leaves out the attachments of rounds from before the history, which nobody can read.
+        first_round = max(index.first_round, index.history_round + 1) if self._backed_up else index.first_round
+        rounds = range(first_round, head.position.round + 1)
         manifests = [snapshot.key for snapshot in index.snapshots if snapshot.key]
         for key in manifests:
             if key not in self._parts and key in objects:
                 self._parts[key] = [
                     part.key for part in decode_manifest(head.position.store_id, objects[key].body).parts
                 ]
-        self._needed = {
+        needed = {
             *manifests,
             *(part for key in manifests for part in self._parts.get(key, ())),
             *(segment.key for segment in index.segments),
-            *(key for round, keys in self._attachments.items() if round >= index.first_round for key in keys),
+            *(key for round, keys in self._attachments.items() if round in rounds for key in keys),
         }
-        if missing := sorted(self._needed - objects.keys()):
-            self._stage.fail("live object deleted", f"round {head.position.round} needs {missing}")
+        if missing := sorted(needed - objects.keys()):
+            self._stage.fail("live object deleted", f"round {head.position.round} needs {missing} at {place.url}")
+        return needed
 
     def _require_history(self, before: Head, head: Head) -> None:
         """No run is as long as the history that a store keeps by default."""

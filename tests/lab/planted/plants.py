@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from bucketlog.bucket import timekeeping
 from bucketlog.bucket.interface import WHATEVER, Hint, NotModified, Unknown
 from bucketlog.checkout.checkout import Checkout
+from bucketlog.copies import backup, move
+from bucketlog.copies.backup import Copier
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.revert import Revert
@@ -39,9 +41,11 @@ from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Post, window_of
 from bucketlog.protocol.write_state import Stage
+from bucketlog.replica import residence
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.replica import Replica
 from bucketlog.resets.reset import Replacement
+from bucketlog.resets.standing import examine
 from bucketlog.writer import doubts
 from bucketlog.writer.bell import Bell
 from bucketlog.writer.doubts import Doubts
@@ -50,7 +54,7 @@ from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.poster import Poster
 from bucketlog.writer.swaps import Swaps
 from bucketlog_lab.simulation import BucketClient
-from bucketlog_lab.simulation.plan import STRICT_THEMES
+from bucketlog_lab.simulation.plan import RELOCATE, STRICT_THEMES
 
 
 @dataclass
@@ -385,3 +389,43 @@ def a_revert_expects_only_its_first_key(plan_at, *args):
     plan = plan_at(*args)
     del plan.request.expect[1:]
     return plan
+
+
+# Backups and moves
+
+MOVING = [RELOCATE, "put", "put many", "snapshot", "collect"]
+
+
+@plant(Copier, "_copy_attachments", breaks=["live object deleted"], needs=MOVING)
+async def a_backup_leaves_out_attachments(copy_attachments, copier, head, frames):
+    pass
+
+
+@plant(backup, "garbage_test", breaks=["live object deleted"], needs=MOVING)
+async def a_backup_is_pruned_by_age_alone(garbage_test, client, head, history_s):
+    return lambda key: not names.named_from(key, head.index.floor)
+
+
+@plant(move, "replace_head", breaks=["move lost a round"], needs=[*MOVING, "burst"])
+async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, body):
+    return await replace_head(client, (await examine(client)).replaces, body)
+
+
+@plant(move, "replace_head", breaks=["two live stores"], needs=[*MOVING, "burst"])
+async def a_move_opens_without_proof_that_it_closed(replace_head, *args):
+    return await replace_head(*args) or True
+
+
+@plant(move, "replace", breaks=["live object deleted"], needs=MOVING)
+def a_move_leaves_the_floor_where_it_was(replace, index, floor):
+    return index
+
+
+@plant(move._Mover, "_hand_over", breaks=["two holders"], needs=[RELOCATE, "hold lock"])
+def a_move_forgets_the_heartbeats(hand_over, mover, last, heartbeats):
+    return hand_over(mover, last, [])
+
+
+@plant(residence, "home_of", breaks=["two live stores"], needs=MOVING)
+def a_copy_takes_writes(home_of, index):
+    return None

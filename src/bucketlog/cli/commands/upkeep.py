@@ -1,9 +1,8 @@
-"""`snapshot`, `gc`, `budget`, `verify`, `rewind` and `recover`."""
+"""`snapshot`, `gc`, `budget`, `verify` and `rewind`."""
 
 import re
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
-from bucketlog.api.opening import recover_async
 from bucketlog.cli import text
 from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
@@ -105,23 +104,3 @@ async def rewind(session: Session) -> None:
         session.console.done(
             saved, f"Rewound to commit {args.to}, as commit {saved.commit} of lineage {saved.lineage}."
         )
-
-
-@takes(DRY_RUN, MESSAGE, YES)
-async def recover(session: Session) -> None:
-    args = session.args
-    if args.dry_run or not args.yes:
-        plan = await recover_async(args.directory, dry_run=True, timeout=session.timeout_s)
-        if args.dry_run:
-            session.console.result(plan, *plan.finding.splitlines())
-            return
-        session.require_consent("Recover", plan.finding)
-    session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
-    done = await recover_async(args.directory, message=args.message, timeout=session.timeout_s)
-    if args.yes:  # nobody has been told yet what may be lost
-        session.console.note(done.finding)
-    session.console.done(
-        done,
-        f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}.",
-        *([f"The head that it replaced is kept in the bucket as {done.replaced_head}."] if done.replaced_head else []),
-    )

@@ -1,0 +1,75 @@
+"""`backup`, `move` and `recover`."""
+
+from functools import partial
+
+from bucketlog.api.database import checkout_of
+from bucketlog.api.opening import recover_async
+from bucketlog.bucket.settings import parse_location
+from bucketlog.cli import text
+from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, takes
+from bucketlog.cli.session import Session
+
+_URL = Option("URL", "s3://bucket/prefix")
+_SERVER = (
+    Option("--endpoint URL", "the new place's server, if it is not this checkout's"),
+    Option("--profile NAME", "the AWS profile for the new place, if it needs other credentials"),
+)
+
+
+@takes(_URL, *_SERVER)
+async def backup(session: Session) -> None:
+    args = session.args
+    async with session.open() as db:
+        with session.console.progress("copying") as progress:
+            made = await db.backup(args.url, endpoint=args.endpoint, profile=args.profile, progress=progress)
+        session.console.done(
+            made,
+            f"{made.url} holds commits {made.oldest_commit} to {made.commit}; "
+            f"{text.counted(made.objects, 'object')} ({text.size(made.bytes)}) had to be sent.",
+        )
+
+
+@takes(_URL, *_SERVER, MESSAGE, YES)
+async def move(session: Session) -> None:
+    args, url = session.args, parse_location(session.args.url).url
+    async with session.open() as db:
+        session.require_consent(
+            "Move",
+            f"This copies the store to {url} and closes {checkout_of(db).bucket.url}. Every checkout needs access to "
+            "the new place. Those on release 0.1.0 stop until they join it, as do all if it is on another server.",
+        )
+        session.advice = f"Run `bucketlog move {url}` again: the store may take no writes until it has finished."
+        with session.console.progress("copying") as progress:
+            moved = await db.move(
+                url, endpoint=args.endpoint, profile=args.profile, message=args.message, progress=progress
+            )
+        session.console.done(moved, f"The store is live at {moved.url}, as of commit {moved.commit}.")
+
+
+@takes(
+    Option("--to URL", "start again at this place, which is empty or holds a backup or copy"),
+    *_SERVER,
+    Option("--force", "with --to, neither check nor close the old place, even if it is live"),
+    DRY_RUN,
+    MESSAGE,
+    YES,
+)
+async def recover(session: Session) -> None:
+    args = session.args
+    place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
+    run = partial(recover_async, args.directory, message=args.message, timeout=session.timeout_s, **place)
+    if args.dry_run or not args.yes:
+        plan = await run(dry_run=True)
+        if args.dry_run:
+            session.console.result(plan, *plan.finding.splitlines())
+            return
+        session.require_consent("Recover", plan.finding)
+    session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
+    done = await run()
+    if args.yes:  # nobody has been told yet what may be lost
+        session.console.note(done.finding)
+    session.console.done(
+        done,
+        f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}.",
+        *([f"The head that it replaced is kept in the bucket as {done.replaced_head}."] if done.replaced_head else []),
+    )

@@ -1,0 +1,1 @@
+"""A store at another place: backing it up, and moving it there."""

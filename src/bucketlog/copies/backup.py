@@ -1,0 +1,240 @@
+"""Keeps a copy of everything that `head` refers to at another place, under a `head` that takes no write.
+
+Objects never change, so only new ones are sent, and `head` goes last. The copy is pruned by the floor rule, which
+spares whatever a later `head` can need. So backups may be killed, or race one another, at any step.
+"""
+
+import re
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from datetime import datetime
+from functools import partial
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient, DamagedObject, Deadline, Missing, Retry
+from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.checkout import Checkout, anchored_at, has_remains, is_at
+from bucketlog.errors import Corrupt, Diverged
+from bucketlog.maintenance.collection import garbage_test
+from bucketlog.protocol import divergence, names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, attachment_payload
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.manifest import PartRef, decode_manifest
+from bucketlog.protocol.places import Home, backup_head, home_of, with_home
+from bucketlog.protocol.segments import SegmentRef, decode_segment
+from bucketlog.resets.standing import Standing, examine, occupied, replace_head
+from bucketlog.snapshots.reports import Backup
+from bucketlog.tasks import Progress, in_lanes, unreported
+
+T = TypeVar("T")
+
+_VAIN_PASSES = 8
+_SMALL_LANES = 32
+_OUTPUT = re.compile(rf"{names.OUTPUTS}[0-9a-f]{{32}}/[0-9]{{15}}/[^/]+")  # another store may have this prefix
+
+
+async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None) -> Backup:
+    """On return the copy has every commit that was saved before the call."""
+    copier = Copier(checkout, checkout.client, to, progress)
+    head = await copier.back_up(reopens=False)
+    at, oldest, deleted = head.position, head.index.snapshots[0].commit, await copier.prune(head)
+    return Backup(to.bucket.url, at.commit, at.lineage.hex(), oldest, *copier.sent, deleted)
+
+
+class Copier:
+    """Remembers which objects it has found sound at the target, so that each pass sends only what is new."""
+
+    def __init__(self, checkout: Checkout, source: BucketClient, to: BucketClient, progress: Progress | None) -> None:
+        self._checkout = checkout
+        self._store_id = checkout.store_id
+        self._source = source
+        self._to = to
+        self._progress = progress or unreported
+        self._listed: dict[str, Listed] = {}  # at the target
+        self._trusted: dict[str, int] = {}  # the sizes of those that are unchanged since a backup verified them
+        self._sound: set[str] = set()  # with all that they refer to
+        self._trail_round = -1
+        self._outputs: set[str] = set()
+        self._done_bytes = self._total_bytes = 0
+        self.sent = 0, 0  # objects and bytes
+
+    async def back_up(self, *, reopens: bool) -> Head:
+        """With `reopens` the target may be a place that this store has left, whose forwarding address stays."""
+        retry, to = Retry(self._to.env), self._to
+        while True:
+            found = await self._reserve(reopens)
+            await self.survey(found)
+            head = await self._on_newest(self.copy)
+            await self.copy_outputs()
+            here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
+            home = replace(home_of(head.index) or here, is_backup=True)
+            body = backup_head(self._store_id, replace(head, index=with_home(head.index, home)).encode())
+            if found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces):
+                return head
+            if retry.failures == _VAIN_PASSES:
+                raise to.unavailable(f"replace the head of {to.bucket.url}, since other backups keep coming first")
+            await retry.pause()
+
+    async def survey(self, found: Standing) -> None:
+        entries = [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
+        self._listed = {entry.key: entry for entry in entries}
+        if found.is_backup and found.head and (published := await self._to.listed(names.HEAD)):
+            self._trusted = {entry.key: entry.size for entry in entries if _date(entry) < _date(published)}
+
+    def lacking_bytes(self, head: Head) -> int:
+        refs: list[SnapshotRef | SegmentRef] = [*head.index.snapshots, *head.index.segments]
+        return sum(ref.size for ref in refs if ref.key not in self._sound)
+
+    async def copy(self, head: Head) -> Head:
+        """Raises `Missing` if upkeep has replaced something that `head` refers to."""
+        index = head.index
+        snapshots = [ref for ref in index.snapshots if ref.key and ref.key not in self._sound]
+        parts: dict[str, PartRef] = {}
+
+        async def copy_manifest(ref: SnapshotRef) -> None:
+            manifest = await self._copy(ref.key, partial(decode_manifest, self._store_id))
+            parts.update({part.key: part for part in manifest.parts if part.key not in self._sound})
+
+        await in_lanes(snapshots, copy_manifest)
+        segments = [ref for ref in index.segments if ref.key not in self._sound]
+        self._total_bytes = self._done_bytes + sum(ref.size for refs in (parts.values(), segments) for ref in refs)
+        # Segments are soonest replaced, so they go first.
+        await self._copy_attachments(head, head.frames)
+        await in_lanes(segments, partial(self._copy_segment, head))
+        await in_lanes(parts.values(), self._copy_part)
+        self._sound.update(ref.key for ref in snapshots)
+        if index.history_round != self._trail_round:
+            with suppress(Missing, DamagedObject):  # without it, a checkout that was long away keeps its old copy
+                await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
+            self._trail_round = index.history_round
+        return head
+
+    async def copy_outputs(self) -> None:
+        """What jobs have shared of their output. `head` does not refer to it, and it has no checksum."""
+
+        async def copy(entry: Listed) -> None:
+            def check(data: bytes) -> None:
+                if len(data) != entry.size:
+                    raise Corrupt("it does not have the size that is listed")
+
+            there = self._listed.get(entry.key)
+            if entry.key not in self._sound and not (there and there.size == entry.size):
+                with suppress(Missing):  # its job was pruned
+                    await self._send(entry.key, check)
+                    self._sound.add(entry.key)
+
+        entries = [entry for entry in await self._source.listing(names.OUTPUTS) if _OUTPUT.fullmatch(entry.key)]
+        await in_lanes(entries, copy, _SMALL_LANES)
+        self._outputs = {entry.key for entry in entries}
+
+    async def prune(self, head: Head) -> int:
+        """Only what was listed before `head` was published, since the copy may have gone live since."""
+        with suppress(Missing):  # a later backup has pruned it
+            is_garbage = await garbage_test(self._to, head, head.index.history_s)
+            doomed = [key for key in self._listed if is_garbage(key) or _OUTPUT.fullmatch(key)]
+            doomed = [key for key in doomed if key not in self._outputs]
+            await self._to.delete(doomed)
+            return len(doomed)
+        return 0
+
+    async def _reserve(self, reopens: bool) -> Standing:
+        """A place that holds nothing but an earlier state of this store."""
+        to, retry, deadline = self._to, Retry(self._to.env), Deadline(self._to.env, self._to.patience_s)
+        while (found := await examine(to)).replaces == CREATE:
+            if await has_remains(to):
+                if (found := await examine(to)).store_id:  # another backup came first
+                    break
+                raise occupied(to.bucket, "the remains of a store")
+            await require_conditional_writes(to.bucket, to.env, to.patience_s)
+            if not await replace_head(to, CREATE, backup_head(self._store_id)):
+                if not deadline.left_s():
+                    raise to.unavailable(f"write to {to.bucket.url}")
+                await retry.pause()
+        if found.store_id != self._store_id:
+            raise occupied(to.bucket, "another store" if found.store_id else "a damaged head")
+        if found.forward and not (reopens and found.forward.round < (await self._checkout.sync()).round):
+            raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")
+        if found.head:
+            await self._require_earlier_copy(found, found.head)
+        return found
+
+    async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
+        to, home = self._to, found.home
+        if not found.is_backup:
+            # The anchor also gives away the store itself, reached by another name for its bucket.
+            if home is None or await is_at(to, home) or await anchored_at(to) == home.anchored_at:
+                raise occupied(to.bucket, "a store that takes writes")
+            await require_conditional_writes(to.bucket, to.env, to.patience_s)
+
+        async def is_prefix(ours: Head) -> bool:
+            with suppress(Diverged):
+                divergence.require_not_ahead(theirs.position, ours.position)
+                return await self._checkout.is_proven_prefix(theirs.position, ours)
+            return False
+
+        if not await self._on_newest(is_prefix):
+            raise occupied(to.bucket, f"commits up to {theirs.position.commit} that may not be in this store's log")
+
+    async def _on_newest(self, work: Callable[[Head], Awaitable[T]]) -> T:
+        """Starts again whenever upkeep overtakes it, for as long as it gets further."""
+        retry = Retry(self._to.env)
+        while True:
+            sound = len(self._sound)
+            try:
+                return await work(await self._checkout.head())
+            except Missing:
+                if len(self._sound) > sound:
+                    retry.reset()
+                if retry.failures == _VAIN_PASSES:
+                    raise
+                await retry.pause()
+
+    async def _copy_part(self, ref: PartRef) -> None:
+        if self._trusted.get(ref.key) != ref.size:
+            await self._copy(ref.key, ref.verified)
+        self._note_sound(ref)
+
+    async def _copy_segment(self, head: Head, ref: SegmentRef) -> None:
+        if self._trusted.get(ref.key) != ref.size or ref.oldest_attachment is not None:
+            await self._copy_attachments(head, await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
+        outline = names.outline_of(ref.key)
+        if outline not in self._trusted and ref.size >= self._to.env.tuning.outlined_bytes:
+            with suppress(Missing, DamagedObject):  # it only speeds up reading the history
+                await self._copy(outline, partial(unwrap, Kind.OUTLINE, self._store_id))
+        self._note_sound(ref)
+
+    async def _copy_attachments(self, head: Head, frames: list[Frame]) -> None:
+        kept = [frame for frame in frames if frame.has_attachments and frame.round > head.index.history_round]
+        for key in [key for frame in kept for key in frame.attachment_keys()]:
+            if key not in self._sound and key not in self._trusted:
+                await self._copy(key, partial(attachment_payload, self._store_id))
+                self._sound.add(key)
+
+    async def _copy(self, key: str, check: Callable[[bytes], T]) -> T:
+        """What `check` makes of the object, as it is read back from the target."""
+        if key in self._listed:
+            with suppress(Missing, DamagedObject):
+                return await self._to.read(key, check)
+        await self._send(key, check)
+        return await self._to.read(key, check)
+
+    async def _send(self, key: str, check: Callable[[bytes], object]) -> None:
+        _, data = await self._source.read(key, lambda data: (check(data), data))
+        etag: str | None = self._listed[key].etag if key in self._listed else CREATE
+        while etag:
+            etag = await self._to.swap(key, data, etag)
+        self.sent = self.sent[0] + 1, self.sent[1] + len(data)
+
+    def _note_sound(self, ref: PartRef | SegmentRef) -> None:
+        self._sound.add(ref.key)
+        self._done_bytes += ref.size
+        self._progress(self._done_bytes, self._total_bytes)
+
+
+def _date(entry: Listed) -> datetime:
+    return datetime.fromisoformat(entry.modified)

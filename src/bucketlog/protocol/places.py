@@ -1,0 +1,107 @@
+"""Which place holds the live store, and what `head` is at the others.
+
+A store's bytes can be at several places, and at most one may take writes. So `head` names its home, which a copy's
+does not match. A backup's `head` and a closed place's begin with an envelope of format 2, so that release 0.1.0,
+which knows nothing of homes, neither reads nor replaces them.
+"""
+
+from typing import Final
+
+from msgspec import Struct, json
+from msgspec.structs import replace
+
+from bucketlog.errors import Corrupt
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_of, pack, unpack, unwrap_first, wrap
+from bucketlog.protocol.index import Index
+
+FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
+_HOME: Final = "init at "
+
+
+class Home(Struct, frozen=True, omit_defaults=True):
+    """Where the store takes writes."""
+
+    url: str
+    endpoint: str  # the name by which the server was reached; empty for AWS
+    anchored_at: float  # when the anchor was written there, which a copy of that object does not share
+    is_backup: bool = False  # this `head` is a backup's, wherever it is found
+
+
+def home_of(index: Index) -> Home | None:
+    """None for a store that only release 0.1.0 has written to."""
+    cause = index.lineages[0].cause
+    try:
+        return json.decode(cause.removeprefix(_HOME), type=Home) if cause.startswith(_HOME) else None
+    except ValueError as error:
+        raise Corrupt(f"head's home is malformed: {error}") from error
+
+
+def with_home(index: Index, home: Home) -> Index:
+    """It goes in the first lineage's cause, which 0.1.0 writers carry along and never look at."""
+    first, *later = index.lineages
+    return replace(index, lineages=[replace(first, cause=_HOME + json.encode(home).decode()), *later])
+
+
+class Forward(Struct, frozen=True, array_like=True):
+    """Where a store went from a place that is closed."""
+
+    url: str
+    endpoint: str | None  # None if it is on the same server
+    round: int  # it is live there once that place is past this round
+
+    def __str__(self) -> str:
+        return f"the store is moving to {self.url}; if that was interrupted, run `bucketlog move {self.url}` again"
+
+
+class Handover(Struct, frozen=True, array_like=True):
+    """All that is needed to finish a move. A recovery leaves it empty."""
+
+    head: bytes = b""  # the last at this place
+    heartbeats: list[str] = []  # of the grants that were open then
+
+
+class Closed(Corrupt):
+    """The place is closed. To a caller that does not follow moves, that is a failed read like any other."""
+
+    def __init__(self, store_id: bytes, forward: Forward) -> None:
+        super().__init__(str(forward))
+        self.store_id = store_id
+        self.forward = forward
+
+
+def closed_head(store_id: bytes, forward: Forward, handover: Handover) -> bytes:
+    return b"".join(wrap(Kind.CLOSED, store_id, NO_LINEAGE, pack(part)) for part in (forward, handover))
+
+
+def forward_in(data: bytes) -> Forward | None:
+    return unpack(unwrap_first(Kind.CLOSED, data).payload, Forward) if kind_of(data) == Kind.CLOSED else None
+
+
+def handover_in(data: bytes) -> Handover:
+    after_forward = data[ENVELOPE_BYTES + len(unwrap_first(Kind.CLOSED, data).payload) :]
+    return unpack(unwrap_first(Kind.CLOSED, after_forward).payload, Handover)
+
+
+def backup_head(store_id: bytes, head: bytes = b"") -> bytes:
+    """Without `head`, it reserves the place for a first backup."""
+    return wrap(Kind.BACKUP, store_id, NO_LINEAGE, b"") + head
+
+
+def needs_all_of_head(start: bytes) -> bool:
+    """A backup's is not read in ranges, and a short range may end inside a forwarding address."""
+    try:
+        return forward_in(start) is None and kind_of(start) == Kind.BACKUP
+    except Corrupt:
+        return True
+
+
+def plain_head(data: bytes) -> bytes:
+    """A live store's `head`, or a backup's without the envelope before it."""
+    if forward := forward_in(data):
+        raise Closed(unwrap_first(Kind.CLOSED, data).store_id, forward)
+    if kind_of(data) != Kind.BACKUP:
+        return data
+    unwrap_first(Kind.BACKUP, data)
+    if len(data) == ENVELOPE_BYTES:
+        raise Corrupt("a first backup to this place has not finished")
+    return data[ENVELOPE_BYTES:]

@@ -1,0 +1,96 @@
+"""What stands at a place: nothing, a store, a backup, a forwarding address or a damaged `head`."""
+
+from msgspec import Struct
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.errors import Corrupt, JoinRefused
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first
+from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.places import Forward, Home, forward_in, handover_in, home_of
+
+_READS_TO_BELIEVE = 4
+
+
+class Standing(Struct, frozen=True):
+    """One look at a place's `head`. That it is missing or damaged is a guess, which a conditional write then tests."""
+
+    replaces: str  # its ETag, or CREATE if it is missing
+    body: bytes = b""
+    store_id: bytes | None = None  # unless it is missing or damaged
+    head: Head | None = None  # a store's or a backup's
+    forward: Forward | None = None
+
+    @property
+    def is_backup(self) -> bool:
+        """Finished or not."""
+        return self.store_id is not None and kind_of(self.body) == Kind.BACKUP
+
+    @property
+    def round(self) -> int:
+        """How far the store had come here; 0 if nothing says."""
+        return self.forward.round if self.forward else self.head.position.round if self.head else 0
+
+    @property
+    def home(self) -> Home | None:
+        return home_of(self.head.index) if self.head else None
+
+
+async def examine(client: BucketClient) -> Standing:
+    misses, damaged = 0, list[Fetched]()
+
+    async def is_listed_as(fetched: Fetched | None) -> bool:
+        entry = await client.listed(names.HEAD)
+        return (entry and (entry.etag, entry.size)) == (fetched and (fetched.etag, len(fetched.body)))
+
+    async def attempt() -> Standing | Unknown:
+        nonlocal misses
+        reply = await client.get(names.HEAD)
+        if isinstance(reply, Fetched):
+            try:
+                return _decode(reply)
+            except Corrupt as error:
+                damaged.append(reply)
+                if damaged.count(reply) >= _READS_TO_BELIEVE and await is_listed_as(reply):
+                    return Standing(reply.etag, reply.body)
+                return Unknown(Hint.FAILED, f"head: {error}")
+        misses += reply.hint in (Hint.MISSING, Hint.DENIED)  # under a narrow policy, S3 denies a missing key
+        return Standing(CREATE) if misses >= _READS_TO_BELIEVE and await is_listed_as(None) else reply
+
+    return await client.until_answered(Action.READ, f"read {client.bucket.url}/head", attempt)
+
+
+def _decode(reply: Fetched) -> Standing:
+    etag, body = reply.etag, reply.body
+    if forward := forward_in(body):
+        handover_in(body)
+        return Standing(etag, body, unwrap_first(Kind.CLOSED, body).store_id, forward=forward)
+    if kind_of(body) == Kind.BACKUP and len(body) == reply.object_size == ENVELOPE_BYTES:
+        return Standing(etag, body, unwrap_first(Kind.BACKUP, body).store_id)
+    head = HeadBytes(body).whole()
+    return Standing(etag, body, head.position.store_id, head)
+
+
+async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool:
+    """One try. False proves nothing, so examine the place again."""
+    reply = await client.bucket.put(names.HEAD, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+    if isinstance(reply, Unknown):
+        client.note_failure("replace head", reply)
+    return isinstance(reply, Stored)
+
+
+def forward_between(old: Bucket, new: Bucket, round: int) -> Forward:
+    return Forward(new.url, None if new.endpoint == old.endpoint else new.endpoint, round)
+
+
+def leads_to(old: Bucket, forward: Forward, new: Bucket) -> bool:
+    return forward == forward_between(old, new, forward.round)
+
+
+def is_same_address(one: Bucket, other: Bucket) -> bool:
+    return (one.url, one.endpoint) == (other.url, other.endpoint)
+
+
+def occupied(bucket: Bucket, by: str) -> JoinRefused:
+    return JoinRefused(f"{bucket.url} holds {by}, so nothing was changed", advice="Choose an empty prefix.")

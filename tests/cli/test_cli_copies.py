@@ -1,0 +1,92 @@
+"""`backup`, `move` and `recover --to`, against real servers."""
+
+import pytest
+
+import bucketlog
+from bucketlog_lab.store import LocalStore
+
+
+@pytest.fixture
+def far(tmp_path):
+    with LocalStore(tmp_path / "far") as store:
+        yield store
+
+
+def test_a_backup_is_read_refuses_writes_and_is_promoted_once_the_store_is_lost(cli, shells, store, url):
+    cli("put", "k", "1")
+    made = cli.json("backup", f"{url}-backup")
+    assert (made["url"], made["commit"]) == (f"{url}-backup", 1)
+    reader = shells("reader")
+    reader("join", f"{url}-backup")
+    assert reader("get", "k").out == "1\n"
+    assert reader.error("put", "k", "2", code=12)["error"] == "NotLive"
+    reader("lock", "x", "--", "true", code=12)
+    assert "healthy" in reader("recover", "--to", f"{url}-backup", "--yes", code=4).err
+    store.delete(f"{url}/head")
+    assert "forwarding address" in reader("recover", "--to", f"{url}-backup", "--dry-run").out
+    assert reader.json("recover", "--to", f"{url}-backup", "--yes")["commit"] > 10**9
+    cli("put", "k", "3")
+    assert reader("get", "k").out == "3\n" and cli.json("status")["url"] == f"{url}-backup"
+
+
+def test_a_move_asks_first_and_a_holder_keeps_its_lease(cli, teammate, url):
+    assert "--yes" in cli("move", f"{url}-new", code=2).err
+    with teammate.lease("x", ttl=30) as lease:
+        assert cli.json("move", f"{url}-new", "--yes")["url"] == f"{url}-new"
+        teammate.put("k", lease.generation)
+        cli("lock", "-n", "x", "--", "true", code=5)
+    assert teammate.status().url == f"{url}-new" and cli("get", "k").out == "1\n"
+
+
+def test_a_move_to_another_server_is_followed_only_when_told(cli, far, url):
+    cli("put", "k", "1")
+    cli("move", f"{url}-new", "--endpoint", far.endpoint, "--yes")
+    far.reset_stats()
+    assert far.endpoint in cli("put", "k", "2", code=12).err
+    assert far.stats().requests() == 0
+    cli("join", f"{url}-new", env=far.environ("test"))
+    cli("add", "k", "1", env=far.environ("test"))
+    assert cli("get", "k", env=far.environ("test")).out == "2\n"
+
+
+def test_the_same_url_is_a_copy_on_another_server_and_not_under_another_name(cli, store, far, url):
+    cli("put", "k", "1")
+    for key in store.list(url + "/"):
+        far.write(key, store.read(key))
+    assert "a copy of the store" in cli("put", "k", "2", env=far.environ("test"), code=12).err
+    alias = store.endpoint.replace("127.0.0.1", "localhost")
+    cli("put", "k", "3", env={"AWS_ENDPOINT_URL": alias, "AWS_ENDPOINT_URL_S3": alias})
+    assert alias != store.endpoint and cli("get", "k").out == "3\n"
+
+
+def test_a_profile_gives_the_other_servers_address_and_keys(cli, shared_minio, url, tmp_path):
+    theirs, config = shared_minio.environ(), tmp_path / "config"
+    config.write_text(f"[profile vault]\nendpoint_url = {shared_minio.endpoint}\n", encoding="utf-8")
+    (keys := tmp_path / "keys").write_text(
+        f"[vault]\naws_access_key_id = {theirs['AWS_ACCESS_KEY_ID']}\n"
+        f"aws_secret_access_key = {theirs['AWS_SECRET_ACCESS_KEY']}\n"
+    )
+    files = {"AWS_CONFIG_FILE": str(config), "AWS_SHARED_CREDENTIALS_FILE": str(keys)}
+    target = shared_minio.url(url.rpartition("/")[2])
+    with bucketlog.open(cli.folder, follow=False) as db:
+        db.commit(put={f"k/{n}": "x" * 1000 for n in range(100)})
+        db.snapshot()
+    assert cli.json("backup", target, "--profile", "vault", env=files)["objects"] >= 3
+    cli("move", target, "--profile", "vault", "--yes", env=files)
+    cli("join", target, env=theirs)
+    cli("put", "k", "1", env=theirs)
+    cli("verify", "--bucket", env=theirs)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("backup", "/tmp/folder"),
+        ("backup", "s3://bucket/x", "--endpoint", "ftp://host"),
+        ("move", "s3://", "--yes"),
+        ("recover", "--force", "--yes"),
+        ("recover", "--to", "", "--yes"),
+    ],
+)
+def test_bad_places_are_refused(cli, words):
+    cli(*words, code=2)

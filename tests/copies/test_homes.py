@@ -1,0 +1,141 @@
+"""A store knows where it lives, and a copy of it takes no write."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+from places import FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
+from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, head_of, records, recover
+
+from bucketlog import Conflict, NotLive
+from bucketlog.protocol import names
+from bucketlog.protocol.places import home_of
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+def as_release_0_1_0_made_it(world):
+    head = head_of(world)
+    lineages = [replace(head.index.lineages[0], cause="init"), *head.index.lineages[1:]]
+    world.bucket.write("head", replace(head, index=replace(head.index, lineages=lineages)).encode())
+    world.bucket.delete(names.ANCHOR)
+
+
+@pytest.mark.parametrize("url, endpoint", [(NEW, None), ("s3://other/store", None), (HOME, FAR), (NEW, FAR)])
+@virtual
+async def test_a_copy_can_be_read_but_takes_no_write_lease_or_job(url, endpoint):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await fill(a.db, 30)
+        await a.db.jobs.submit("job")
+        place = copy_by_hand(world.bucket, world.bucket.place(url, endpoint))
+        before, db = contents(place), (await start_at(world, "b", url, endpoint)).db
+        assert await records(db) == await records(a.db) and (await db.get_at("k/0000", 1)).value == 0
+
+        async def lease():
+            async with db.lease("x", ttl=3):
+                pytest.fail("a copy granted a lease")
+
+        for write in (
+            db.put("k", 1),
+            db.put("large", "x" * 5000),
+            db.jobs.submit("job"),
+            lease(),
+            db.work({"job": lambda job: pytest.fail("a copy ran a job")}, until_idle=True),
+            db.snapshot(),
+            db.gc(keep_history=0),
+            db.rewind(3),
+            db.outcome("00000000001f0200" + "00" * 8),
+            db.move("s3://virtual/elsewhere"),
+            bulk_import(db, {"i": 1}),
+        ):
+            with pytest.raises(NotLive, match=f"a copy of the store at {HOME}"):
+                await write
+        assert contents(place) == before
+        await a.db.put("k", 1)
+
+
+@virtual
+async def test_a_copy_that_is_made_the_moment_that_init_returns_is_known():
+    with World() as world:
+        node = world.machine("a").new_node()
+        await node.run(node.init())
+        copy_by_hand(world.bucket, world.bucket.place(HOME, FAR))
+        with pytest.raises(NotLive):
+            await (await start_at(world, "b", HOME, FAR)).db.put("k", 1)
+
+
+@virtual
+async def test_a_member_whose_settings_now_lead_to_a_copy_is_refused():
+    with World() as world:
+        await (await world.start("a")).db.put("k", 1)
+        copy_by_hand(world.bucket, world.bucket.place(HOME, FAR))
+        with pytest.raises(NotLive):
+            await (await start_at(world, "a", HOME, FAR)).db.put("k", 2)
+
+
+@virtual
+async def test_a_follower_of_a_copy_does_no_upkeep_there():
+    with World(tuning=UNASKED) as world:
+        a = await world.start("a", follow=False)
+        await fill(a.db, 200)
+        place = copy_by_hand(world.bucket, world.bucket.place(NEW))
+        await start_at(world, "b", NEW)
+        before = contents(place)
+        await asyncio.sleep(300)
+        assert {key: body for key, body in contents(place).items() if not key.startswith("census/")} == before
+
+
+@virtual
+async def test_another_name_for_the_same_server_is_no_copy_and_is_examined_once():
+    with World() as world:
+        a = await world.start("a")
+        world.bucket.place(HOME, FAR).objects = world.bucket.objects
+        for value in range(3):
+            b = await start_at(world, "b", HOME, FAR, follow=False)
+            await b.db.put("k", value)
+        assert (await records(a.db))["k"][0] == 2
+        assert sum(world.bucket.count("LIST", names.ANCHOR, node.name) for node in b.machine.nodes) == 1
+
+
+@virtual
+async def test_a_place_that_has_become_a_copy_refuses_a_checkout_that_once_wrote_there():
+    with World() as world:
+        a, away = await world.start("a"), await world.start("away", follow=False)
+        await away.db.put("k", 1)
+        await a.db.move(NEW)
+        before = contents(copy_by_hand(world.bucket.place(NEW), world.bucket))
+        with pytest.raises(NotLive):
+            await away.db.put("k", 2)
+        assert contents(world.bucket) == before
+
+
+@virtual
+async def test_a_store_from_release_0_1_0_gains_its_home_with_its_next_write():
+    with World() as world:
+        await (await world.start("old", follow=False)).db.put("k", 1)
+        as_release_0_1_0_made_it(world)
+        b = await world.start("b")
+        assert (await b.db.get("k")).value == 1 and home_of(head_of(world).index) is None
+        assert (await b.db.put("k", 2)).commit == 2
+        assert home_of(head_of(world).index).url == HOME
+        copy_by_hand(world.bucket, world.bucket.place(HOME, FAR))
+        with pytest.raises(NotLive):
+            await (await start_at(world, "c", HOME, FAR)).db.put("k", 3)
+
+
+@virtual
+async def test_a_copy_is_promoted_only_deliberately():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await fill(a.db, 5)
+        copy_by_hand(world.bucket, world.bucket.place(NEW))
+        b = await start_at(world, "b", NEW)
+        with pytest.raises(NotLive, match="recover --to"):
+            await recover_to(b, None)
+        with pytest.raises(Conflict, match="healthy"):
+            await recover_to(b, NEW)
+        assert "NOT checked or closed" in (await recover_to(b, NEW, force=True)).finding
+        assert (await b.db.put("k", 1)).commit > 10**9 > (await a.db.put("k", 2)).commit
+        with pytest.raises(Conflict, match="healthy"):
+            await recover(a)
