@@ -19,6 +19,7 @@ def test_list_apply_pause_and_resume(cli, teammate):
         "schedule": "0 2 1 1 *",
         "timezone": "Europe/Paris",
         "missed": "latest",
+        "overlap": "allow",
         "args": {"full": True},
         "state": "active",
         "next_at": teammate.schedules.list()[0].next_at,

@@ -72,6 +72,14 @@ def test_the_tutorial(url):
         runners[language](text.replace("s3://bucketlog/tutorial", url))
 
 
+def test_the_worked_pipeline(url):
+    bucketlog.init(url)
+    runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
+    for language, text in blocks_of("docs/pipelines.md"):
+        runners[language](text)
+    assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
+
+
 def test_the_python_reference(url):
     run_python("".join(text for _, text in blocks_of("docs/python.md")).replace(REAL_URL, url))
 

@@ -9,6 +9,7 @@ from manual import PAGES, ROOT, prose_of, text_of
 import bucketlog
 from bucketlog import aio
 from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 
 REFERENCE = text_of("docs/python.md")
@@ -71,6 +72,7 @@ def test_every_member_of_a_public_type_is_in_its_row(name):
 
 def test_signatures_match_the_code():
     owners = {"": aio, "db.": aio.Database, "db.jobs.": AsyncJobLedger, "db.schedules.": AsyncScheduleBook}
+    owners |= {"db.runners.": AsyncRunners, "db.queues.": AsyncQueues}
     for prefix, owner in owners.items():
         for name in public(owner):
             if inspect.isfunction(function := getattr(owner, name)):

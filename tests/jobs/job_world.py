@@ -4,8 +4,11 @@ import asyncio
 
 from waiting import until_async
 
+from bucketlog.api.database import checkout_of
+from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
+from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation import true_time
 
 
@@ -38,3 +41,14 @@ async def until(condition, seconds=120):
 
 def outcomes(job):
     return [attempt.outcome for attempt in job.attempts]
+
+
+def holds_left(db):
+    return [key for key, _, _ in checkout_of(db).view().scan(keys.HOLDS, prefix_end(keys.HOLDS))]
+
+
+async def end_as_old_runner(db, id, state):
+    """0.1.0 rewrites the job's own records, and knows nothing of what waits for it."""
+    checkout = checkout_of(db)
+    entry = await checkout.read(lambda view: ledger.load(view, id), 0)
+    await checkout.commit(ledger.transition(entry, entry.stored.ended(state, checkout.client.time()), ""))

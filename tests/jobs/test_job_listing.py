@@ -31,7 +31,7 @@ def some_changes(rng, id):
             changes[keys.running_key(id)] = ledger.encode(JobClaim("r", "s", at, rng.choice((1, 3)), 7))
             changes[keys.grant_key(id)] = b"{}" if state == "running" else None
         case "done" | "failed" | "lost" | "cancelled":
-            job = job.after(Attempt("r", 1, at, at, "failed")).ended(state, at)
+            job = job.with_attempt(Attempt("r", 1, at, at, "failed")).ended(state, at)
     return changes | {keys.job_key(id): ledger.encode(job)}
 
 

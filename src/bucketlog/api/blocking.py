@@ -15,6 +15,7 @@ from bucketlog.api.database import AsyncDatabase, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, Held
 from bucketlog.api.results import Position, Record, Transacted
+from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncStream, AsyncWatch
 from bucketlog.api.thread import LoopThread, call_plainly
@@ -122,6 +123,22 @@ class JobLedger(_Blocking):
     wait = _blocking(AsyncJobLedger.wait)
     cancel = _blocking(AsyncJobLedger.cancel)
     retry = _blocking(AsyncJobLedger.retry)
+    cancel_many = _blocking(AsyncJobLedger.cancel_many)
+    retry_many = _blocking(AsyncJobLedger.retry_many)
+    logs = _blocking(AsyncJobLedger.logs)
+
+
+@_documented_as(AsyncRunners)
+class Runners(_Blocking):
+    list = _blocking(AsyncRunners.list)
+    drain = _blocking(AsyncRunners.drain)
+
+
+@_documented_as(AsyncQueues)
+class Queues(_Blocking):
+    list = _blocking(AsyncQueues.list)
+    pause = _blocking(AsyncQueues.pause)
+    resume = _blocking(AsyncQueues.resume)
 
 
 @_documented_as(AsyncScheduleBook)
@@ -232,6 +249,16 @@ class Database(Writes):
     @_documented_as(AsyncDatabase.schedules)
     def schedules(self) -> ScheduleBook:
         return ScheduleBook(self._inner.schedules, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.runners)
+    def runners(self) -> Runners:
+        return Runners(self._inner.runners, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.queues)
+    def queues(self) -> Queues:
+        return Queues(self._inner.queues, self._thread)
 
     def _read(self, reader: Callable[[LocalView], T]) -> T:
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""

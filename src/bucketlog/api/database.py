@@ -28,7 +28,9 @@ from bucketlog.api.results import (
     Saved,
     Status,
     SyncState,
+    epoch_seconds,
 )
+from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
@@ -241,8 +243,8 @@ class AsyncDatabase(AsyncWrites):
             keys=key_range(prefix) if prefix else None,
             key=None if key is None else encode_key(key),
             author=encode_text(author, "name").decode(),
-            since=_seconds(since, "since", -math.inf),
-            until=_seconds(until, "until", math.inf),
+            since=epoch_seconds(since, "since", -math.inf),
+            until=epoch_seconds(until, "until", math.inf),
             after=None if after is None else require_commit_number(after, "commit"),
             is_forwards=after is not None or oldest_first,
             system=system,
@@ -344,6 +346,16 @@ class AsyncDatabase(AsyncWrites):
     def schedules(self) -> AsyncScheduleBook:
         """The schedules that the store holds."""
         return AsyncScheduleBook(self)
+
+    @property
+    def runners(self) -> AsyncRunners:
+        """The runners that are up."""
+        return AsyncRunners(self)
+
+    @property
+    def queues(self) -> AsyncQueues:
+        """The queues of jobs."""
+        return AsyncQueues(self)
 
     async def work(
         self,
@@ -555,14 +567,6 @@ class AsyncDatabase(AsyncWrites):
 def checkout_of(database: AsyncDatabase) -> Checkout:
     """For the command and the lab. It is no method, so that it stays out of the users' API."""
     return database._checkout
-
-
-def _seconds(moment: object, name: str, default: float) -> float:
-    if moment is None or isinstance(moment, datetime):
-        return moment.timestamp() if moment else default
-    if not is_number(moment) or moment != moment:
-        raise InvalidInput(f"`{name}` must be Unix seconds or a datetime, not {moment!r}.")
-    return moment
 
 
 def client_at(checkout: Checkout, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:

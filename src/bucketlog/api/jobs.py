@@ -3,19 +3,24 @@
 from __future__ import annotations
 
 import builtins
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from bucketlog.api.results import epoch_seconds
+from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView, naming_writes
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, InvalidInput
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
-from bucketlog.protocol.proposals import Request
 
 if TYPE_CHECKING:
+    from datetime import datetime
+
     from bucketlog.jobs.manage import JobEdit
-    from bucketlog.jobs.model import Job, Submission
+    from bucketlog.jobs.model import Job, Output, Submission, When
 
 
 class AsyncJobLedger:
@@ -33,16 +38,21 @@ class AsyncJobLedger:
         queue: str | None = None,
         priority: int | None = None,
         delay: float = 0,
+        after: Iterable[str] = (),
+        when: When = "done",
     ) -> Job:
-        """The same id is the same job: if the ledger holds it, this returns it and writes nothing."""
+        """The same id is the same job: if the ledger holds it, this returns it and writes nothing.
+
+        It waits until the jobs in `after` are done, and is cancelled if one ends otherwise; or `when` they have ended.
+        """
         from msgspec.structs import replace
 
-        from bucketlog.jobs import ledger
+        from bucketlog.jobs import keys, ledger
         from bucketlog.jobs import submit as submissions
 
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
-        jobs = submissions.prepare(checkout, [wanted | {"delay": delay}])
+        jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
         [id] = jobs
         max_staleness: float | None = self._database._max_staleness or 0
         while (request := await submissions.dated_addition(checkout, jobs, max_staleness)).expect:
@@ -51,36 +61,63 @@ class AsyncJobLedger:
             except Conflict:
                 max_staleness = 0
             else:
-                return replace(ledger.JobEntry(id, jobs[id], saved.commit).show(checkout.client.time()), created=True)
+                written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
+                entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
+                return replace(entry.show(checkout.client.time()), created=True)
         # It may be pruned between the two reads.
-        return await self._load(id) or await self.submit(name, id, args, queue=queue, priority=priority, delay=delay)
+        return await self._load(id) or await self.submit(
+            name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
+        )
 
     async def list(
         self, state: str | None = None, name: str | None = None, limit: int | None = None
     ) -> builtins.list[Job]:
         """Oldest first. A limit keeps the newest."""
         from bucketlog.jobs.listing import list_jobs, read_whole_ledger
+        from bucketlog.jobs.queues import Survey
 
         checkout = self._database._checkout
         require_limit(limit)
-        now, max_staleness = checkout.client.time, self._database._max_staleness
-        return await read_whole_ledger(checkout, lambda view: list_jobs(view, state, name, limit, now()), max_staleness)
+
+        def listing(view: LocalView) -> builtins.list[Job]:
+            now = checkout.client.time()
+            return [*map(Survey(view, now).explained, list_jobs(view, state, name, limit, now))]
+
+        return await read_whole_ledger(checkout, listing, self._database._max_staleness)
 
     async def show(self, id: str) -> Job | None:
         """None if the ledger does not hold it. Attempts have their output if it is shared, or if they ran here."""
-        return await self._with_output(await self._load(id))
+        return await self._in_full(await self._load(id))
 
-    async def _with_output(self, job: Job | None) -> Job | None:
+    def logs(self, id: str, *, follow: bool = False) -> AsyncListing[Output]:
+        """What its attempts printed: all of it if their definition shares it, and else the end of those that ran here.
+
+        With `follow` it goes on until the job has ended. Raises `InvalidInput` if the ledger does not hold the job.
+        """
+        from bucketlog.jobs.model import require_id
+        from bucketlog.jobs.transcript import OutputReader
+
+        reader = OutputReader(self._database._checkout, partial(self._load, require_id(id), is_current=True), follow)
+        return AsyncListing(self._database, reader.next_batch, None)
+
+    async def _in_full(self, job: Job | None) -> Job | None:
         from bucketlog.jobs.output import with_output
+        from bucketlog.jobs.queues import Survey
 
-        return job and await with_output(self._database._checkout, job)
+        if job is None:
+            return None
+        checkout = self._database._checkout
+        explained = await checkout.read(lambda view: Survey(view, checkout.client.time()).explained(job), None)
+        return await with_output(checkout, explained)
 
-    async def _load(self, id: str) -> Job | None:
+    async def _load(self, id: str, is_current: bool = False) -> Job | None:
         from bucketlog.jobs import ledger, model
 
         checkout = self._database._checkout
         model.require_id(id)
-        entry = await checkout.read(lambda view: ledger.load(view, id), self._database._max_staleness)
+        entry = await checkout.read(
+            lambda view: ledger.load(view, id), 0 if is_current else self._database._max_staleness
+        )
         return entry.show(checkout.client.time()) if entry else None
 
     async def wait(self, id: str, timeout: float | None = None) -> Job | None:
@@ -91,22 +128,62 @@ class AsyncJobLedger:
         if timeout is not None:
             model.require_number(timeout, "timeout", 0, model.MAX_WAIT_S)
         give_up_at = checkout.env.now() + (model.MAX_WAIT_S if timeout is None else timeout)
-        return await self._with_output(await self._wait_until(id, lambda job: job.has_ended, give_up_at))
+        return await self._in_full(await self._wait_until(id, lambda job: job.has_ended, give_up_at))
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""
-        from bucketlog.jobs.manage import cancellation
+        from bucketlog.jobs.manage import cancel
 
-        return await self._change(id, cancellation)
+        return await self._change(id, cancel)
 
     async def retry(self, id: str) -> Job | None:
         """Make a failed, lost or cancelled job pending again."""
-        from bucketlog.jobs.manage import retrial
+        from bucketlog.jobs.manage import retry
 
         checkout = self._database._checkout
         give_up_at = checkout.env.now() + checkout.timeout_s
         await self._wait_until(id, lambda job: job.state != "cancelled" or not _is_stopping(job), give_up_at)
-        return await self._change(id, retrial)
+        return await self._change(id, retry)
+
+    async def cancel_many(
+        self,
+        state: str | None = None,
+        name: str | None = None,
+        since: float | datetime | None = None,
+        *,
+        dry_run: bool = False,
+    ) -> builtins.list[Job]:
+        """Cancel the pending and running jobs, or those in `state`, that match. Gives those that it changed.
+
+        `since` is Unix seconds or a datetime, and keeps the jobs that were submitted, started or ended from then on.
+        """
+        from bucketlog.jobs.manage import cancel
+
+        return await self._change_many(cancel, state, name, since, dry_run)
+
+    async def retry_many(
+        self,
+        state: str | None = None,
+        name: str | None = None,
+        since: float | datetime | None = None,
+        *,
+        dry_run: bool = False,
+    ) -> builtins.list[Job]:
+        """Like `cancel_many`. With no `state`, it takes jobs that are failed, lost, or cancelled by a dependency."""
+        from bucketlog.jobs.manage import retry
+
+        return await self._change_many(retry, state, name, since, dry_run)
+
+    async def _change_many(
+        self, change: JobEdit, state: str | None, name: str | None, since: float | datetime | None, dry_run: bool
+    ) -> builtins.list[Job]:
+        from bucketlog.jobs.manage import Selection, change_many
+
+        if (state, name, since) == (None, None, None):
+            raise InvalidInput("Say which jobs: give a state, a name, or a time since which they were active.")
+        selection = Selection(state, name, epoch_seconds(since, "since", -math.inf))
+        with naming_writes():
+            return await change_many(self._database._checkout, change, selection, dry_run)
 
     async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], give_up_at: float) -> Job | None:
         checkout = self._database._checkout
@@ -117,16 +194,14 @@ class AsyncJobLedger:
 
     async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import ledger, model
+        from bucketlog.jobs.manage import changing
 
         checkout = self._database._checkout
         model.require_id(id)
 
-        def plan(view: LocalView) -> Request | None:
-            entry = ledger.load(view, id)
-            return change(entry, checkout.client.clock.latest()) if entry else None
-
+        now = checkout.client.clock.latest
         with naming_writes():
-            await checkout.update(plan, ambient_fences(checkout))
+            await checkout.update(lambda view: changing(view, change, [id], now()), ambient_fences(checkout))
             entry = await checkout.read(lambda view: ledger.load(view, id), None)
         return entry.show(checkout.client.time()) if entry else None
 

@@ -48,6 +48,9 @@ if TYPE_CHECKING:
     from bucketlog.jobs.definitions import JobDefinition as JobDefinition
     from bucketlog.jobs.model import Attempt as Attempt
     from bucketlog.jobs.model import Job as Job
+    from bucketlog.jobs.model import Output as Output
+    from bucketlog.jobs.model import Queue as Queue
+    from bucketlog.jobs.model import RunnerInfo as RunnerInfo
     from bucketlog.jobs.model import RunningJob as RunningJob
     from bucketlog.jobs.model import WorkControl as WorkControl
     from bucketlog.jobs.model import WorkEvent as WorkEvent
@@ -61,6 +64,9 @@ else:
     LAZY = {
         "Attempt": "jobs.model",
         "Job": "jobs.model",
+        "Output": "jobs.model",
+        "Queue": "jobs.model",
+        "RunnerInfo": "jobs.model",
         "RunningJob": "jobs.model",
         "WorkEvent": "jobs.model",
         "WorkReport": "jobs.model",

@@ -1,15 +1,18 @@
 """What reads and writes return."""
 
 from collections.abc import Generator
+from datetime import datetime
 from typing import Any, Literal, Self
 
 from msgspec import Struct
 
 from bucketlog.checkout import Polling, uncounted_pace_s
+from bucketlog.errors import InvalidInput
 from bucketlog.protocol import position as log_position
-from bucketlog.protocol.documents import decode_value
+from bucketlog.protocol.documents import decode_value, is_number
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.records import SYSTEM
 from bucketlog.tuning import Tuning
 
 _DOLLARS_A_MONTH_PER_POLL_PER_S = 30 * 86400 * 0.0004 / 1000
@@ -47,7 +50,7 @@ class Saved(Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def of(cls, decision: Decision, has_prefixes: bool = False) -> "Saved":
-        totals = {key.decode(): decode_value(total) for key, total in decision.totals.items()}
+        totals = {key.decode(): decode_value(total) for key, total in decision.totals.items() if key < SYSTEM}
         return cls(decision.commit, decision.lineage.hex(), totals, decision.deleted if has_prefixes else None)
 
     def __hash__(self) -> int:
@@ -168,3 +171,11 @@ class Status(Struct, frozen=True):
     disk_bytes: int
     bucket: BucketStatus | None  # None unless the state is "current"
     kept_copies: list[str]  # of earlier states that were too old to compare with the log
+
+
+def epoch_seconds(moment: object, name: str, default: float) -> float:
+    if moment is None or isinstance(moment, datetime):
+        return moment.timestamp() if moment else default
+    if not is_number(moment) or moment != moment:
+        raise InvalidInput(f"`{name}` must be Unix seconds or a datetime, not {moment!r}.")
+    return moment

@@ -2,7 +2,7 @@
 
 import heapq
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from itertools import chain, islice, starmap
 from typing import TYPE_CHECKING, Any
@@ -20,6 +20,7 @@ from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import Row, Writes
 
 if TYPE_CHECKING:
+    from bucketlog.jobs.model import When
     from bucketlog.jobs.submit import NewJobs
 
 
@@ -111,15 +112,14 @@ class Transaction:
         queue: str | None = None,
         priority: int | None = None,
         delay: float = 0,
+        after: Iterable[str] = (),
+        when: "When" = "done",
     ) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""
         from bucketlog.jobs.submit import add_submission
 
-        return add_submission(
-            self._checkout,
-            self._jobs,
-            {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay},
-        )
+        job = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay}
+        return add_submission(self._checkout, self._jobs, job | {"after": after, "when": when})
 
     def _write(self, key: bytes, value: bytes | None) -> None:
         self._writes[key] = value

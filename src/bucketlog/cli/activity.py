@@ -14,6 +14,7 @@ from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.listing import latest_failures, read_whole_ledger
 from bucketlog.jobs.model import Job
+from bucketlog.jobs.queues import Survey
 from bucketlog.leases.grants import open_grants
 from bucketlog.protocol.records import prefix_end, show_key
 
@@ -152,7 +153,8 @@ def count_leases(view: LocalView) -> dict[str, int]:
 
 
 def count_unfinished_jobs(view: LocalView) -> dict[str, int]:
-    return {"pending": _count(view, keys.WAITING), "running": _count(view, keys.GRANTS)}
+    held = sum(1 for _ in Survey(view, 0).held())
+    return {"pending": _count(view, keys.WAITING) + held, "running": _count(view, keys.GRANTS)}
 
 
 def _count(view: LocalView, prefix: bytes) -> int:

@@ -1,5 +1,6 @@
 """Prometheus metrics for `follow` and `work`. A scrape reads the local copy from its own thread, and asks no bucket."""
 
+import math
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
@@ -7,10 +8,20 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.cli import logs
 from bucketlog.cli.activity import count_leases, count_unfinished_jobs
 from bucketlog.errors import Error, InvalidInput
+from bucketlog.jobs.model import Queue
+from bucketlog.jobs.queues import Survey
+
+_SURVEY_EVERY_S = 10.0
+_QUEUE_GAUGES = [
+    ("ready_jobs", "ready", "Pending jobs that wait only for a runner."),
+    ("oldest_wait_seconds", "oldest_wait_s", "How long the first of those has waited."),
+    ("failed_jobs", "failed", "Jobs in the ledger that are failed or lost."),
+    ("paused", "is_paused", "1 while the queue is paused."),
+]
 
 
 @contextmanager
@@ -35,6 +46,7 @@ class _Checkout(Collector):
     def __init__(self, checkout: Checkout, job_events: Mapping[str, int] | None) -> None:
         self._checkout = checkout
         self._job_events = job_events
+        self._queues: tuple[float, list[Queue]] = -math.inf, []
 
     def collect(self) -> Iterator[Metric]:
         checkout = self._checkout
@@ -67,6 +79,15 @@ class _Checkout(Collector):
         yield _labelled(leases, count_leases(view))
         jobs = GaugeMetricFamily("bucketlog_jobs", "Unfinished jobs in the store.", labels=["state"])
         yield _labelled(jobs, count_unfinished_jobs(view))
+        yield from self._by_queue(view)
+
+    def _by_queue(self, view: LocalView) -> Iterator[Metric]:
+        """Finding the failures reads the whole ledger, so frequent scrapes share one survey."""
+        if (now := self._checkout.env.now()) - self._queues[0] >= _SURVEY_EVERY_S:
+            self._queues = now, Survey(view, self._checkout.client.time()).queues()
+        for name, field, help in _QUEUE_GAUGES:
+            family = GaugeMetricFamily(f"bucketlog_queue_{name}", help, labels=["queue"])
+            yield _labelled(family, {queue.name: getattr(queue, field) for queue in self._queues[1]})
 
 
 def _gauge(name: str, help: str, value: float) -> Metric:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from datetime import datetime, timedelta
 from typing import Any, NamedTuple
 
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli.session import Session
 
 Run = Callable[[Session], Awaitable[int | None]]  # it may return an exit code
@@ -120,3 +121,11 @@ AT = Option("--at COMMIT", "as of this earlier commit", type=whole_number, exclu
 TTL = Option("--ttl SECONDS", "how long the lease outlives a holder that vanishes; 30", type=seconds, default=30.0)
 YES = Option("-y --yes", "do not ask first")
 DRY_RUN = Option("--dry-run", "say what would be done, and change nothing")
+
+
+async def dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetime | float | None:
+    """A time ago is by the bucket's clock, as the log's times are."""
+    if not isinstance(when, timedelta):
+        return when
+    await db.sync()
+    return checkout_of(db).client.time() - when.total_seconds()

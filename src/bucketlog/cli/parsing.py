@@ -21,6 +21,7 @@ _OTHER_NAMES = {
     "clone": "join",
     "jobs": "job",
     "schedules": "schedule",
+    "queues": "queue",
 }
 
 

@@ -6,6 +6,7 @@ its next job by the time this one ends, and the completion carries that claim.
 
 import asyncio
 import enum
+import itertools
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
@@ -19,16 +20,18 @@ from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, I
 from bucketlog.jobs import keys, ledger, output, submit
 from bucketlog.jobs.custody import Custody, OwnJob
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.execution import Ending, Executor
+from bucketlog.jobs.execution import Ending, Executor, split_result
+from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
+from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease, Tenure
-from bucketlog.protocol.documents import build_request, decode_value, require_transaction
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
+from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -68,8 +71,11 @@ class RunnerParts(Struct, frozen=True):
 class LiveAttempt:
     """An attempt as its runner makes it. It has one slot, until its end is saved and its code has stopped."""
 
-    def __init__(self, runner: RunnerParts, offer: Offer, entry: JobEntry, may_stay_in_line: bool) -> None:
-        """`entry` is the job as it waited."""
+    def __init__(
+        self, runner: RunnerParts, offer: Offer, entry: JobEntry, may_stay_in_line: bool, expect: list[Expectation]
+    ) -> None:
+        """`entry` is the job as it waited, and `expect` says that nothing holds it back."""
+        self._expect = [(offer.job, offer.version), *expect]
         self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
@@ -97,7 +103,7 @@ class LiveAttempt:
         """Raises `Conflict` if another has the job. `after` is the slot's last lease, and the completion to carry."""
         offer = self._offer
         writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts]) | self._place_in_line(self._is_in_line))
-        request = Request(writes, expect=[(offer.job, offer.version)], message=f"start job {self.id}")
+        request = Request(writes, expect=self._expect, message=f"start job {self.id}")
         try:
             if after is None:
                 await self._unless_stopped(self._custody.take(request))
@@ -143,7 +149,9 @@ class LiveAttempt:
         self._checkout.changed.notify()
 
     def _interrupt(self, outcome: Outcome) -> None:
-        if not self._ending.succeeded:  # a result that only waits for the bucket is kept
+        if (
+            not self._ending.succeeded and self._ending.result is None
+        ):  # a result that only waits for the bucket is kept
             self._stopped_as = self._stopped_as or outcome
         self._stop.set()
 
@@ -194,6 +202,10 @@ class LiveAttempt:
         job = RunningJob(self.id, stored.name, decode_value(stored.args), generation, number)
         tenure = custody.tenure = Tenure(custody.lease)
         self._tell("started")
+        uploads = []
+        if self._definition.share_output:
+            self._ending.transcript = Transcript(self._checkout, self._definition, self.id, generation)
+            uploads.append(asyncio.create_task(self._ending.transcript.keep_uploading()))
         running = asyncio.create_task(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
@@ -209,7 +221,7 @@ class LiveAttempt:
             brevity.cancel()
             if self._stop.is_set() or not running.done():  # otherwise others' writes that borrowed its fence may finish
                 tenure.end("its job was stopped")
-            await stop(running)
+            await stop(running, *uploads)
         runner.readiness.note_ran(stored.name)
         if self._is_brief:
             runner.brief_names.add(stored.name)
@@ -264,9 +276,9 @@ class LiveAttempt:
 
     async def _share_output(self) -> None:
         """It is tried before each try at the completion, which never waits for it to succeed."""
-        if self._definition.share_output and self._ending.output and not self._is_output_shared:
+        if self._ending.transcript and self._ending.output and not self._is_output_shared:
             try:
-                await output.share(self._checkout, self._custody.claim.first_generation, self._tail())
+                await self._ending.transcript.finish(self._ending.exception)
                 self._is_output_shared = True
             except Unavailable as error:
                 self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared. {error}")
@@ -278,11 +290,14 @@ class LiveAttempt:
             return await self._close("timeout", f"It ran past its timeout of {self._definition.timeout:g} s.")
         if self._stopped_as:
             return await self._close(self._stopped_as, ending.error if self._stopped_as == "lost" else "")
-        if ending.succeeded:
+        if ending.succeeded or ending.result is not None:
             try:
-                fields = dict(require_transaction({} if ending.result is None else ending.result))
+                fields, failure = split_result(ending.result)
                 jobs = submit.prepare(self._checkout, fields.pop("submit", None) or [])
-                return await self._close("done", "", (build_request(**fields), jobs))
+                result = build_request(**fields), jobs
+                if failure is None:
+                    return await self._close("done", "", result)
+                return await self._close("failed", failure, result)
             except (Conflict, InvalidInput) as refusal:
                 return await self._close("failed", f"Its result was not saved. {refusal}")
         if ending.was_signalled and not control.is_draining:
@@ -296,7 +311,7 @@ class LiveAttempt:
         self, outcome: Outcome, error: str, result: tuple[Request, submit.NewJobs] | None = None
     ) -> Attempt:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
-        custody = self._custody
+        custody, plans = self._custody, itertools.count()
 
         async def completion(job: OwnJob) -> tuple[JobRecord, Request]:
             await self._share_output()
@@ -308,12 +323,20 @@ class LiveAttempt:
                 error="" if is_cancelled else _short(error),
                 is_output_shared=self._is_output_shared,
             )
-            request = self._freeing_slot(attempt.outcome)
-            if result and not is_cancelled:
-                request = ledger.joined(result[0], submit.adding(job.view, result[1]), request)
-            return self._after(job.stored, attempt, now), request
+            stored, (saved, jobs) = (
+                self._after(job.stored, attempt, now),
+                result if result and not is_cancelled else (Request(), {}),
+            )
+            view = await self._checkout.read(lambda view: view, 0) if submit.have_dependencies(jobs) else job.view
+            edit = HoldsEdit(view, now)
+            edit.assume(self.id, ledger.transition(job.entry, stored, ""))
+            submit.add_to(edit, view, jobs)
+            # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
+            holds = edit.request(admits=next(plans) == 0)
+            require_commit_size(len(holds.writes.keys), holds.writes.size())
+            return stored, ledger.joined(saved, holds, self._freeing_slot(attempt.outcome))
 
-        stored = await custody.close(completion)
+        stored = await custody.close(completion, has_result=result is not None)
         taken = custody.claim.attempt("lost", None, error="Its lease ended, and the job is no longer this runner's.")
         return next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
 
@@ -322,7 +345,7 @@ class LiveAttempt:
         if attempt.outcome in ("lost", "stopped", "cancelled"):
             stored = replace(stored, spared=stored.spared + self._is_spared)
             return stored.abandoned(attempt, self._custody.claim, kept_from)
-        stored = stored.after(attempt)
+        stored = stored.with_attempt(attempt)
         if attempt.outcome == "done":
             return stored.ended("done", kept_from, definition.keep_days)
         if (failures := stored.count("failed", "timeout")) > definition.retries:

@@ -12,6 +12,7 @@ from typing import Final
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.hold_board import HoldBoard
 from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.protocol.position import Position
@@ -26,9 +27,9 @@ _REMEMBERED_LANES: Final = 20_000
 _DUE_AT_ONCE: Final = b"[0,"
 _KIND_AT: Final = len(keys.LEDGER)
 _KIND_BYTES: Final = _KIND_AT + 3
-_WAITING, _RUNNING, _IDLE, _MARK, _CAPABILITIES, _GRANT = (
+_WAITING, _RUNNING, _IDLE, _MARK, _CAPABILITIES, _GRANT, _HOLDS = (
     prefix[:_KIND_BYTES]
-    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.CAPABILITIES, keys.GRANTS)
+    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.CAPABILITIES, keys.GRANTS, keys.HOLDS)
 )
 
 
@@ -39,6 +40,7 @@ class Board:
         self._priorities = {name: job.priority for name, job in definitions.items()}
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
         self.deserted_at = -math.inf  # when a slot last left the line with no claim, though jobs were due
+        self._paused: frozenset[str] = frozenset()  # queues whose jobs are left out
         self.change_capabilities(capabilities)
         self._clear()
 
@@ -56,6 +58,7 @@ class Board:
         self.orphans: dict[str, float] = {}  # claimed jobs whose grants have closed, and since when
         self.marks: dict[bytes, Entry] = {}
         self.marks_changed = True
+        self.holds = HoldBoard()
         self._stored_capabilities: dict[bytes, Entry] = {}
         self._known_capabilities: dict[bytes, Capabilities] = {}
         self._levels: dict[int, dict[bytes, Waiting]] = {}  # due jobs by priority
@@ -79,7 +82,8 @@ class Board:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.running or self._delayed or any(self._levels.values()))
+        is_waiting = self._delayed or any(self._levels.values())
+        return bool(self.running or is_waiting or self.holds.has_delayed(self.capabilities.jobs))
 
     @property
     def next_due_at(self) -> float:
@@ -115,8 +119,10 @@ class Board:
             if attachments is not None:
                 for changes in (frame.changes(attachments) for frame in frames):
                     self._apply(zip(changes.keys, changes.values, changes.versions, strict=True), now)
-                self.position = frames[-1].position(before.store_id)
-                return
+                self.holds.settle(checkout.view, now)
+                if self.holds.paused == self._paused:
+                    self.position = frames[-1].position(before.store_id)
+                    return
         self._load(checkout.view(), now)
 
     def release_due(self, bucket_time: float, now: float) -> None:
@@ -129,9 +135,13 @@ class Board:
 
     def _load(self, view: LocalView, now: float) -> None:
         self._clear()
-        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES
+        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS
         rows = [row for prefix in prefixes for row in view.scan(prefix, prefix_end(prefix))]
         self._apply(sorted(rows, key=lambda row: row[2]), now)
+        self.holds.suspect_all()
+        self.holds.settle(lambda: view, now)
+        if self.holds.paused != self._paused:
+            self._paused, self._places = self.holds.paused, {}
         waiting = view.scan(keys.WAITING, prefix_end(keys.WAITING))
         self._apply(sorted(waiting, key=lambda row: (row[2], int(row[1].rpartition(b",")[2][:-1]))), now)
         for key, _, generation in rows:
@@ -143,7 +153,7 @@ class Board:
 
     def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
-        slots, running, orphans = self.slots, self.running, self.orphans
+        slots, running, orphans, ties = self.slots, self.running, self.orphans, self.holds.ties
         kind_bytes, grant_bytes, claimed_in = _KIND_BYTES, len(keys.GRANTS), 0
         for key, value, version in changes:
             kind = key[:kind_bytes]
@@ -167,6 +177,10 @@ class Board:
                     running.pop(key, None)
                 if orphans:
                     orphans.pop(key.removeprefix(keys.RUNNING).decode(), None)
+            elif key in ties:
+                self.holds.note_job(key, value)
+            elif kind == _HOLDS:
+                self.holds.apply(key, value, version)
             elif kind in (_MARK, _CAPABILITIES):
                 self.marks_changed |= kind == _MARK
                 kept = self.marks if kind == _MARK else self._stored_capabilities
@@ -204,6 +218,6 @@ class Board:
                 self._places.clear()
             lane = name, _, priority = keys.parse_lane(start)
             self._places[start] = None
-            if self.capabilities.can_do(lane):
+            if self.capabilities.can_do(lane) and self.capabilities.queue_of(lane) not in self._paused:
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]

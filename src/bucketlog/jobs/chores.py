@@ -1,4 +1,4 @@
-"""What runners do for the whole fleet: submit slots, requeue orphans and prune the ledger.
+"""What runners do for the whole fleet: submit slots, requeue orphans, release held jobs and prune the ledger.
 
 Any runner may do any of them, since each commit has preconditions. They take turns by their place in line.
 """
@@ -9,12 +9,14 @@ from itertools import islice
 from typing import Any, Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.holds import HoldsEdit, ties_of
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
@@ -24,6 +26,7 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
+_DRAIN_KEPT_S: Final = DEFAULT_KEEP_DAYS * ledger.DAY_S
 
 
 class JobChore(Struct, frozen=True):
@@ -60,6 +63,10 @@ class Chores:
         yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
         if board.orphans:
             yield JobChore(self.requeue_orphans, min(board.orphans.values()))
+        if (holds := board.holds).ended or holds.open_gates:
+            yield JobChore(self.undo_holds, min([*holds.ended.values(), *holds.open_gates.values()]))
+        elif holds.delays:
+            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.earliest())
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
@@ -71,6 +78,23 @@ class Chores:
         entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
         if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
             await self._checkout.commit(ledger.joined(*requests))
+
+    async def undo_holds(self) -> None:
+        """Those that no completion undid: 0.1.0, a takeover or a rewind ended the job, or two commits crossed."""
+        holds, clock = self._board.holds, self._checkout.client.clock
+
+        def undoing(view: LocalView) -> Request:
+            edit, now = HoldsEdit(view, clock.latest()), clock.earliest()
+            for key in islice((key for key in sorted(holds.delays) if keys.due_at_of(key) <= now), _BATCH_JOBS):
+                edit.end_delay(key)
+            for key in islice(holds.ended, _BATCH_JOBS):
+                edit.follow_up(key.removeprefix(keys.JOB).decode())
+            for gate in islice(holds.open_gates, _BATCH_JOBS):
+                edit.open(gate)
+            return replace(edit.request(), message="release held jobs")
+
+        if (request := await self._checkout.read(undoing, None)).writes.keys:
+            await self._checkout.commit(request)
 
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
@@ -90,4 +114,14 @@ class Chores:
 def _expired(view: LocalView, now: float) -> list[Expectation]:
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
     old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
-    return [(key, version) for key, version in old if not view.get(keys.RUNNING + key.removeprefix(keys.JOB))]
+    ids = (key.removeprefix(keys.JOB).decode() for key, _ in old)
+    jobs = [
+        job for job, id in zip(old, ids, strict=True) if not (view.get(keys.running_key(id)) or any(ties_of(view, id)))
+    ]
+    counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
+    unused = [(key, version) for key, count, version in counts if count == b"0"]
+    return (
+        jobs
+        + unused
+        + [(key, version) for key, at, version in drains if now - ledger.decode(at, float) > _DRAIN_KEPT_S]
+    )

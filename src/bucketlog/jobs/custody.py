@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import holds, keys, ledger
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
 from bucketlog.leases.acquire import obtain
@@ -24,7 +24,7 @@ from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, Tenure
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Expectation, Request
 
 T = TypeVar("T")
 Release = Callable[[HeldLease, Request], Awaitable[None]]
@@ -45,6 +45,7 @@ class OwnJob(Struct, frozen=True):
     entry: JobEntry
     stored: JobRecord  # with no trace of the attempt
     grant: Grant | None
+    expect: list[Expectation] = []  # without its claim, it needs its permit
 
 
 class Custody:
@@ -97,7 +98,9 @@ class Custody:
         """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
         return await self._persist(self._try_to_regain, also=Conflict)
 
-    async def close(self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]]) -> JobRecord | None:
+    async def close(
+        self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]], has_result: bool = False
+    ) -> JobRecord | None:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
         Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`.
@@ -110,11 +113,11 @@ class Custody:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
                 return entry.stored if entry else None
             stored, extra = await ending(job)
-            request = ledger.joined(extra, ledger.transition(job.entry, stored, ""))
+            request = ledger.joined(extra, ledger.transition(job.entry, stored, ""), Request(expect=job.expect))
             try:
-                await self._commit_end(job, request, stored)
+                await self._commit_end(job, request, stored, has_result)
             except Conflict as conflict:
-                if refused and refused.expect == request.expect:
+                if refused and refused.expect == request.expect and not holds.is_contention(conflict):
                     raise
                 refused = request
                 raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
@@ -126,11 +129,11 @@ class Custody:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
         return attempt.runner == self.claim.runner and attempt.generation > self._waiting.version
 
-    async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord) -> None:
+    async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord, has_result: bool) -> None:
         """A result needs a live lease, and so do others' writes that have borrowed its fence."""
         if not self.lease.is_lost and job.grant == self.lease.grant:
             await self._release(self.lease, request)
-        elif stored.state == "done" or (stored.state != "cancelled" and borrowers(self._checkout, self.lease.key)):
+        elif stored.state != "cancelled" and (has_result or borrowers(self._checkout, self.lease.key)):
             await self.regain()
             raise _TryAgain
         elif job.grant:
@@ -148,7 +151,9 @@ class Custody:
         if entry.claim is None:
             changes[keys.job_key(self.id)] = ledger.encode(job.stored)
             changes[keys.waiting_key(entry.stored.lane, self.id)] = None
-        request = Request(ledger.writes_of(changes), expect=entry.unchanged(), message=f"resume job {self.id}")
+        request = Request(
+            ledger.writes_of(changes), expect=entry.unchanged() + job.expect, message=f"resume job {self.id}"
+        )
         self.lease = await self._obtain(request, job.grant)
         self.lease.check()
         if self.tenure:
@@ -182,7 +187,8 @@ class Custody:
         last = stored.attempts[-1] if len(stored.attempts) > stored.excused else None  # `retry` asks for a new run
         if last and last.outcome == "lost" and self.is_mine(last) and stored.state in ("pending", "lost"):
             restored = replace(stored, state="pending", attempts=stored.attempts[:-1], keep_until=None)
-            return OwnJob(view, entry, restored, None)
+            if (expect := holds.leave_to_run(view, self.id, stored.name)) is not None:
+                return OwnJob(view, entry, restored, None, expect)
         return None
 
     async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:

@@ -22,6 +22,7 @@ from bucketlog.jobs.model import (
 CONFIG_NAME: Final = "bucketlog.toml"
 MAX_CONFIG_BYTES: Final = 16 << 20
 MAX_TRIES: Final = 100
+MAX_LIMIT: Final = 1_000_000
 LONGEST_BACKOFF_S: Final = 3600.0
 
 JobFunction = Callable[[RunningJob], Any]
@@ -41,9 +42,13 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     schedule: str | None = None
     timezone: str = "UTC"
     missed: Literal["latest", "all", "skip"] = "latest"
+    overlap: Literal["allow", "skip"] = "allow"  # of a slot with the last one's job
     args: Any = None  # for scheduled runs
     keep_days: float = DEFAULT_KEEP_DAYS
-    share_output: bool = False  # put the end of its output in the bucket, where every checkout can read it
+    share_output: bool = False  # put its output in the bucket, where every checkout can read it
+    secrets: list[str] = []  # variables to mask there, besides those whose names suggest a secret
+    limit: int | Literal["none"] | None = None  # how many run at once in the fleet; None follows the store
+    limit_by: str | None = None  # an argument, each of whose values has that limit
 
     def __post_init__(self) -> None:
         if (self.command is None) == (self.function is None):
@@ -64,6 +69,14 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
             require_number(self.timeout, "timeout", 0.001, MAX_WAIT_S)
         if self.missed not in ("latest", "all", "skip"):
             raise InvalidInput(f'`missed` must be "latest", "all" or "skip", not {self.missed!r}.')
+        if self.overlap not in ("allow", "skip"):
+            raise InvalidInput(f'`overlap` must be "allow" or "skip", not {self.overlap!r}.')
+        if not isinstance(self.secrets, list | tuple) or not all(isinstance(name, str) for name in self.secrets):
+            raise InvalidInput('`secrets` must be a list of the names of variables, such as ["DATABASE_URL"].')
+        if self.limit not in (None, "none"):
+            require_number(self.limit, "limit", 1, MAX_LIMIT, whole=True)
+        if self.limit_by is not None and require_label(self.limit_by, "`limit_by`") and self.limit is None:
+            raise InvalidInput("`limit_by` needs a `limit`, such as `limit = 1`.")
         if self.schedule is not None:
             from bucketlog.jobs.cron import require_schedule
             from bucketlog.jobs.submit import encode_args

@@ -24,9 +24,10 @@ from bucketlog.environment import write_all
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
 from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
+from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.fences import fenced_by
 from bucketlog.leases.holder import Tenure
-from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_transaction
+from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_json, require_transaction
 
 T = TypeVar("T")
 
@@ -47,6 +48,12 @@ class Ending(Struct):
     output: bytes = b""
     exception: str = ""
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
+    transcript: Transcript | None = None  # if its output is shared
+
+    def add_output(self, data: bytes) -> None:
+        self.output = (self.output + data)[-OUTPUT_BYTES:]
+        if self.transcript:
+            self.transcript.write(data)
 
 
 class Executor:
@@ -129,7 +136,7 @@ class Executor:
             except (Exception, SystemExit) as error:
                 ending.error = f"It raised {type(error).__name__}."
                 ending.exception = traceback.format_exception_only(error)[-1].strip()
-                ending.output = traceback.format_exc().encode(errors="replace")[-OUTPUT_BYTES:]
+                ending.add_output(traceback.format_exc().encode(errors="replace"))
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -184,14 +191,22 @@ class Executor:
             os.close(writing)
             await asyncio.wait([relay], timeout=_LAST_OUTPUT_WAIT_S)
             relay.cancel()
-        if ending.exit_status != 0:
-            ending.error = f"It exited with status {ending.exit_status}."
-            return
+        ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
         try:
-            ending.result = await self._checkout.env.offload(lambda: _read_result(result_file))
-            ending.succeeded = True
+            result = await self._checkout.env.offload(lambda: _read_result(result_file))
+            if not ending.exit_status or split_result(result)[1] is not None:
+                ending.result, ending.succeeded = result, not ending.exit_status
         except InvalidInput as error:
-            ending.error = f"Its result was not saved. {error}"
+            ending.error = f"{ending.error} Its result was not saved. {error}".lstrip()
+
+
+def split_result(result: Any) -> tuple[dict[str, Any], str | None]:
+    """The fields of its `txn` document, and its `fail`, which says why the attempt has failed all the same."""
+    if not isinstance(result, dict):
+        return require_transaction({} if result is None else result), None
+    if not isinstance(failure := result.get("fail"), str | None):
+        raise InvalidInput('`fail` must be text that says why, such as "3 tests failed".')
+    return require_transaction({name: value for name, value in result.items() if name != "fail"}), failure
 
 
 def _read_result(path: Path) -> Any:
@@ -200,14 +215,14 @@ def _read_result(path: Path) -> Any:
     if not path.is_file():
         raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
     text = read_text(path, 2 * MAX_COMMIT_BYTES)
-    return None if text.strip() in ("", "null") else parse_transaction(text, "BUCKETLOG_RESULT")
+    return None if text.strip() in ("", "null") else parse_json(text, "BUCKETLOG_RESULT")
 
 
 def _relay_output(pipe: int, ending: Ending) -> None:
     """On a thread, so that a slow reader of our standard error holds up the job and never the renewals."""
     with open(pipe, "rb", buffering=0) as source:
         while chunk := source.read(1 << 16):
-            ending.output = (ending.output + chunk)[-OUTPUT_BYTES:]
+            ending.add_output(chunk)
             with suppress(OSError):
                 write_all(2, chunk)
 

@@ -14,6 +14,18 @@ CAPABILITIES: Final = LEDGER + b"skills/"  # + hash: what the runners with that 
 MARK: Final = LEDGER + b"mark/"  # + name: the time up to which its slots have been submitted
 PRUNED: Final = MARK  # no job has the empty name
 
+HOLDS: Final = LEDGER + b"hold/"  # all that keeps jobs from running; 0.1.0 ignores it
+TIES: Final = HOLDS + b"tie/"  # + id, NUL, a job that waits for it; or nothing after NUL, for its own permit
+UNMET: Final = HOLDS + b"unmet/"  # + id: how many jobs it still waits for
+LIMITS: Final = HOLDS + b"limit/"  # + name
+PERMITS: Final = HOLDS + b"permits/"  # + gate, which is a name and a group: how many are out
+LINES: Final = HOLDS + b"line/"  # + gate, NUL, order, NUL, id: a job that waits for a permit
+DELAYS: Final = HOLDS + b"delay/"  # + time, NUL, id: a job that will join a line
+ORDERS: Final = HOLDS + b"order/"  # to the runners
+PAUSES: Final = ORDERS + b"pause/"  # + queue
+DRAINS: Final = ORDERS + b"drain/"  # + runner
+ROLL_CALL: Final = ORDERS + b"roll-call"
+
 GRANTS: Final = lease_key(JOB_LEASES)
 
 Lane = tuple[str, str | None, int | None]  # name, queue and priority, as submitted
@@ -30,7 +42,7 @@ def parse_lane(start_of_key: bytes) -> Lane:
 
 
 def waiting_id(key: bytes) -> str:
-    return key.partition(b"\x00")[2].decode()
+    return key.rpartition(b"\x00")[2].decode()
 
 
 def job_key(id: str) -> bytes:
@@ -51,3 +63,51 @@ def slot_key(runner: str, number: int) -> bytes:
 
 def runner_of(slot: bytes) -> bytes:
     return slot.rpartition(b"/")[0]
+
+
+def tie_key(id: str, dependent: str) -> bytes:
+    return TIES + f"{id}\x00{dependent}".encode()
+
+
+def permit_key(id: str) -> bytes:
+    return tie_key(id, "")
+
+
+def unmet_key(id: str) -> bytes:
+    return UNMET + id.encode()
+
+
+def limit_key(name: str) -> bytes:
+    return LIMITS + name.encode()
+
+
+def permits_key(gate: str) -> bytes:
+    return PERMITS + gate.encode()
+
+
+def name_of(gate: str) -> str:
+    return gate.partition("\x01")[0]
+
+
+def line_of(gate: str) -> bytes:
+    return LINES + gate.encode() + b"\x00"
+
+
+def line_key(gate: str, rank: int, commit: int, sequence: int, id: str) -> bytes:
+    return line_of(gate) + f"{rank:07d}{commit:015d}{sequence:07d}\x00{id}".encode()
+
+
+def delay_key(due_at: float, id: str) -> bytes:
+    return DELAYS + f"{due_at:016.3f}\x00{id}".encode()
+
+
+def due_at_of(delay: bytes) -> float:
+    return float(delay[len(DELAYS) : delay.index(0)])
+
+
+def pause_key(queue: str) -> bytes:
+    return PAUSES + queue.encode()
+
+
+def drain_key(runner: str) -> bytes:
+    return DRAINS + runner.encode()

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from functools import cached_property
+from operator import attrgetter
 from typing import Any, Final, TypeVar
 
 import msgspec
@@ -12,7 +13,7 @@ from xxhash import xxh3_64_hexdigest
 from bucketlog.errors import Corrupt
 from bucketlog.jobs import keys
 from bucketlog.jobs.keys import Lane
-from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome, When
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
@@ -37,6 +38,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     excused: int = 0  # attempts before the last `retry`, which count against no limit
     keep_until: float | None = None
     spared: int = 0  # attempts since then that were stopped along with their runner, which do not count either
+    after: list[str] = []
+    when: When = "done"
+    reason: str | None = None  # which dependency cancelled it
+    ready_at: float | None = None  # when it was last retried, or freed from a hold
 
     @property
     def lane(self) -> keys.Lane:
@@ -45,12 +50,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def count(self, *outcomes: Outcome) -> int:
         return sum(attempt.outcome in outcomes for attempt in self.attempts[self.excused :])
 
-    def after(self, attempt: Attempt) -> "JobRecord":
+    def with_attempt(self, attempt: Attempt) -> "JobRecord":
         return replace(self, attempts=[*self.attempts, attempt], due_at=None)
 
     def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float) -> "JobRecord":
         """After an attempt that gave no verdict: pending again, unless it has used all of its `attempts`."""
-        stored = self.after(attempt)
+        stored = self.with_attempt(attempt)
         if stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts:
             return stored.ended("lost", now, claim.keep_days)
         return stored
@@ -105,9 +110,8 @@ class JobEntry(Struct, frozen=True):
             state = "running" if state == "pending" else state
             attempts = [*attempts, self.claim.attempt("running", None)]
         args, commit = decode_value(job.args), max(self.version, self.generation)
-        return Job(
-            self.id, job.name, args, state, job.queue, job.priority, job.submitted_at, job.due_at, commit, attempts
-        )
+        terms = job.queue, job.priority, job.submitted_at, job.due_at
+        return Job(self.id, job.name, args, state, *terms, commit, attempts, False, job.after, job.when, job.reason)
 
 
 def encode(value: object) -> bytes:
@@ -164,12 +168,14 @@ def writes_of(changes: Mapping[bytes, bytes | None]) -> Writes:
 
 
 def joined(*requests: Request) -> Request:
-    """All in one commit. They must write different keys, and only the first may do more than write and expect."""
-    written = [key for each in requests for key in each.writes.keys]
-    writes = Writes(written, [value for each in requests for value in each.writes.values])
-    expect = [expectation for each in requests for expectation in each.expect]
+    """All in one commit. They must change different keys, and only the first may do more than write, expect and add."""
+
+    def every(field: str) -> list[Any]:
+        return [item for each in requests for item in attrgetter(field)(each)]
+
+    lists = {field: every(field) for field in ("expect", "adds", "at_least", "at_most")}
     message = next((each.message for each in requests if each.message), "")
-    return replace(requests[0], writes=writes, expect=expect, message=message)
+    return replace(requests[0], writes=Writes(every("writes.keys"), every("writes.values")), message=message, **lists)
 
 
 class Capabilities(Struct, frozen=True, dict=True):
@@ -179,8 +185,11 @@ class Capabilities(Struct, frozen=True, dict=True):
     queues: list[str]
 
     def can_do(self, lane: Lane) -> bool:
+        return lane[0] in self.jobs and self.queue_of(lane) in self.queues
+
+    def queue_of(self, lane: Lane) -> str:
         name, queue, _ = lane
-        return name in self.jobs and (queue or self.jobs[name]) in self.queues
+        return queue or self.jobs[name]
 
     @cached_property
     def hash(self) -> str:

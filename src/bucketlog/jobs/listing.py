@@ -70,13 +70,16 @@ def list_jobs(view: LocalView, state: str | None, name: str | None, limit: int |
     return newest[::-1]
 
 
-def latest_failures(view: LocalView, limit: int, now: float) -> list[Job]:
-    """The jobs that ended last as `failed` or `lost`."""
+def failures(view: LocalView) -> Iterator[JobEntry]:
+    """The jobs that have ended as `failed` or `lost`."""
     words = [b'"state":"failed"', b'"state":"lost"']
     found = {key for key, _ in view.search(keys.JOB, _END, lambda data: words[0] in data or words[1] in data)}
     entries = _load(view, map(_id, sorted(found)))
-    ended = (entry for entry in entries if entry and entry.stored.state in ("failed", "lost"))
-    return [entry.show(now) for entry in heapq.nlargest(limit, ended, key=lambda entry: entry.version)]
+    return (entry for entry in entries if entry and entry.stored.state in ("failed", "lost"))
+
+
+def latest_failures(view: LocalView, limit: int, now: float) -> list[Job]:
+    return [entry.show(now) for entry in heapq.nlargest(limit, failures(view), key=lambda entry: entry.version)]
 
 
 class _Search:

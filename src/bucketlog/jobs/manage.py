@@ -1,17 +1,28 @@
 """Cancelling and retrying jobs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from graphlib import TopologicalSorter
+from typing import Final
 
+from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.errors import Conflict
+from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Conflict, LeaseLost, Unavailable, Unfinished
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
+from bucketlog.jobs.listing import list_jobs, read_whole_ledger
+from bucketlog.jobs.model import Job
+from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Changes, State, Writes
 
-JobEdit = Callable[[JobEntry, float], Request | None]  # None if the job is already as wanted
+_BATCH_JOBS: Final = 500
+
+JobEdit = Callable[[HoldsEdit, JobEntry, float], Request]  # it gives the changes that are not in the `HoldsEdit`
 
 
 def cancellation(entry: JobEntry, now: float) -> Request | None:
@@ -35,18 +46,97 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
     return replace(request, writes=writes, expect=[*request.expect, (grant_key, entry.generation)])
 
 
-def retrial(entry: JobEntry, now: float) -> Request | None:
-    """A job that ended without a result gets its attempts and retries anew. One that is waiting is due now."""
+def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+    if request := cancellation(entry, now):
+        edit.assume(entry.id, request)
+        edit.drop_holds(entry.id, entry.stored)
+    return request or Request()
+
+
+def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+    """A job that ended without a result gets its attempts and retries anew. One that is delayed is due now."""
     stored = entry.settled(now)
     if entry.is_held:
         raise Conflict(f"The job {entry.id!r} is running. Wait for it, or cancel it first.")
     if stored.state == "done":
         raise Conflict(f"The job {entry.id!r} is done, and a job has one result. Submit it under a new id.")
     if stored.state != "pending":
-        stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None)
+        stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None, reason=None)
     elif stored.due_at is None:
-        return None
-    return ledger.transition(entry, replace(stored, due_at=None), f"retry job {entry.id}")
+        return Request()
+    edit.revive(entry.id, stored)
+    return Request(message=f"retry job {entry.id}")
+
+
+def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float) -> Request | None:
+    """One commit for those of the jobs that are not as wanted already. None if all are."""
+    edit = HoldsEdit(view, now)
+    requests = [change(edit, entry, now) for id in ids if (entry := ledger.load(view, id))]
+    request = ledger.joined(Request(), *requests, edit.request())
+    return request if request.writes.keys else None
+
+
+class Selection(Struct, frozen=True):
+    """The jobs that match all that is given. `since` is for a job's submission, or an attempt's start or end."""
+
+    state: str | None
+    name: str | None
+    since: float
+
+    def holds(self, job: Job, change: JobEdit) -> bool:
+        times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
+        if max(times) < self.since or self.name not in (None, job.name):
+            return False
+        if self.state:
+            return job.state == self.state
+        return not job.has_ended if change is cancel else job.state in ("failed", "lost") or job.reason is not None
+
+
+async def change_many(checkout: Checkout, change: JobEdit, selection: Selection, dry_run: bool) -> list[Job]:
+    """The jobs that it changed, in as many commits as that takes. It passes over those that cannot be changed.
+
+    Jobs are retried before those that wait for them, and cancelled after, so that none is set free on the way.
+    """
+    clock, changed = checkout.client.clock, list[str]()
+    listed = await read_whole_ledger(
+        checkout, lambda view: list_jobs(view, selection.state, selection.name, None, clock.time()), 0
+    )
+    jobs = {job.id: job for job in listed if selection.holds(job, change)}
+    order: TopologicalSorter[str] = TopologicalSorter(dict.fromkeys(jobs, ()))
+    for job in jobs.values():
+        # An id that came back after it was pruned is another job, and could close a cycle.
+        order.add(
+            job.id, *(id for id in job.after if id in jobs and jobs[id].submitted_at <= job.submitted_at + MARGIN_S)
+        )
+    ids, size = list(order.static_order())[:: -1 if change is cancel else 1], len(jobs) if dry_run else _BATCH_JOBS
+    batch: list[str] = []
+
+    def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+        with suppress(Conflict):
+            if selection.holds(entry.show(now), change) and (request := change(edit, entry, now)).message:
+                batch.append(entry.id)
+                return replace(request, message=f"{change.__name__} jobs")
+        return Request()
+
+    def plan(view: LocalView) -> Request | None:
+        batch.clear()
+        return changing(view, if_still_selected, ids[:size], clock.latest())
+
+    while ids:
+        try:
+            if (request := await checkout.read(plan, None)) and not dry_run:
+                await checkout.commit(request, ambient_fences(checkout))
+        except Conflict:
+            size = max(1, size // 2)  # runners are taking these very jobs
+        except (Unavailable, LeaseLost) as error:
+            if not changed:
+                raise
+            stopped = f"It changed {len(changed):,} jobs, and then stopped ({type(error).__name__})."
+            raise Unfinished(f"{stopped} Run it again to finish.") from error
+        else:
+            changed, ids, size = changed + batch, ids[size:], min(2 * size, _BATCH_JOBS)
+    entries = await read_whole_ledger(checkout, lambda view: [ledger.load(view, id) for id in changed], None)
+    return [entry.show(clock.time()) for entry in entries if entry]
 
 
 class UndoneJobs:
@@ -61,7 +151,7 @@ class UndoneJobs:
         for key, value, commit in zip(undone.keys, undone.values, undone.versions, strict=True):
             if value and commit in with_records and key.startswith(keys.JOB):
                 job = ledger.decode(value, ledger.JobRecord)
-                if job.state == "pending" and not job.attempts:
+                if job.state == "pending" and not job.attempts and job.ready_at is None:
                     self._submitted_at[key.removeprefix(keys.JOB).decode()] = job.submitted_at
 
     def endings(self, state: State) -> Writes:

@@ -1,7 +1,7 @@
 """What users see of jobs and runners."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Final, Literal, NotRequired, TypedDict
 
 from msgspec import Struct
@@ -11,12 +11,14 @@ from bucketlog.protocol.documents import encode_text
 
 JobState = Literal["pending", "running", "done", "failed", "lost", "cancelled"]
 Outcome = Literal["running", "done", "failed", "timeout", "lost", "cancelled", "stopped"]
+When = Literal["done", "ended"]  # how a job's dependencies must end
 
 DEFAULT_QUEUE: Final = "default"
 DEFAULT_KEEP_DAYS: Final = 7.0
 MAX_NAME_BYTES: Final = 200
 MAX_ID_BYTES: Final = 512
 MAX_ARGS_BYTES: Final = 100_000  # Linux allows an environment variable 128 KiB
+MAX_DEPENDENCIES: Final = 10_000
 MAX_PRIORITY: Final = 1_000_000
 MAX_WAIT_S: Final = 3650 * 86_400.0
 OUTPUT_BYTES: Final = 2048
@@ -52,6 +54,9 @@ class Job(Struct, frozen=True):
     commit: int  # its last change
     attempts: list[Attempt]
     created: bool = False  # by the `submit` that returned this
+    after: list[str] = []  # the ids of its dependencies
+    when: When = "done"
+    reason: str | None = None  # why it is pending, or which dependency cancelled it
 
     @property
     def has_ended(self) -> bool:
@@ -65,6 +70,8 @@ class Submission(TypedDict):
     queue: NotRequired[str | None]
     priority: NotRequired[int | None]
     delay: NotRequired[float]
+    after: NotRequired[Iterable[str]]
+    when: NotRequired[When]
 
 
 class RunningJob(Struct, frozen=True):
@@ -75,6 +82,39 @@ class RunningJob(Struct, frozen=True):
     args: Any
     generation: int  # grows with every lease, so other systems can use it as a fencing token
     attempt: int  # from 1
+
+
+class Output(Struct, frozen=True):
+    """The next part of what an attempt printed. It may end in the middle of a line."""
+
+    attempt: int  # from 1
+    text: str
+
+
+class Queue(Struct, frozen=True):
+    """How many of the ledger's jobs are in one queue."""
+
+    name: str
+    is_paused: bool
+    oldest_wait_s: float  # of those that are ready
+    ready: int = 0  # pending, and waiting only for a runner
+    held: int = 0  # pending, and waiting for a time, other jobs or a limit
+    running: int = 0
+    failed: int = 0  # or lost, and not yet pruned
+    runners: int = 0
+
+
+class RunnerInfo(Struct, frozen=True):
+    """A runner. One that is `silent` did not answer: it is dead, far behind, or of release 0.1.0."""
+
+    name: str
+    state: Literal["up", "draining", "silent"]
+    queues: list[str]
+    definitions: list[str]  # the names of the jobs that it can start
+    running: list[str]  # ids
+    version: str | None = None
+    concurrency: int | None = None
+    lag_s: float | None = None  # how long it took to see a commit
 
 
 class WorkEvent(Struct, frozen=True):

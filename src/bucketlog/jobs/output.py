@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
@@ -23,14 +24,18 @@ from bucketlog.jobs.model import Attempt, Job
 from bucketlog.local.disk import entries, replace_file
 from bucketlog.protocol.records import prefix_end
 
+CHUNK_BYTES: Final = 1 << 20
 _SHARED: Final = "output/"
-_SHARED_KEY: Final = re.compile(rf"{_SHARED}([0-9a-f]{{32}})/([0-9]{{15}})/end")  # another store may have this prefix
+_SHARED_KEY: Final = re.compile(
+    rf"{_SHARED}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{6})"
+)  # others may share the prefix
 
 
 class Tail(Struct, frozen=True):
     id: str
     output: str
     exception: str  # with its message, if a callable raised one
+    chunks: int = 0  # that hold the whole output; with none, `output` does
 
 
 async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
@@ -42,7 +47,37 @@ async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
 
 
 async def share(checkout: Checkout, generation: int, tail: Tail) -> None:
-    await checkout.client.create(_key(tail.id, generation), msgspec.json.encode(tail))
+    await checkout.client.create(prefix_of(tail.id, generation) + "end", msgspec.json.encode(tail))
+
+
+async def read_shared(checkout: Checkout, id: str, generation: int) -> Tail:
+    return await checkout.client.read(prefix_of(id, generation) + "end", _decode)
+
+
+def read_kept(checkout: Checkout, id: str, generation: int) -> Tail | None:
+    tail = _read_local(_folder(checkout) / str(generation))
+    return tail if tail and tail.id == id else None
+
+
+def prefix_of(id: str, generation: int) -> str:
+    return f"{_SHARED}{_hash(id.encode())}/{generation:015d}/"
+
+
+def chunk_key(id: str, generation: int, number: int) -> str:
+    return f"{prefix_of(id, generation)}{number:06d}"
+
+
+def wrap_chunk(data: bytes) -> bytes:
+    return zstandard.ZstdCompressor(level=1, write_checksum=True).compress(data)
+
+
+def unwrap_chunk(chunk: bytes) -> bytes:
+    try:
+        if not 0 <= zstandard.frame_content_size(chunk) <= CHUNK_BYTES:
+            raise Corrupt("it is too large for a chunk of a job's output")
+        return zstandard.decompress(chunk)
+    except zstandard.ZstdError as error:
+        raise Corrupt(f"it is not a chunk of a job's output: {error}") from None
 
 
 async def with_output(checkout: Checkout, job: Job) -> Job:
@@ -75,10 +110,10 @@ async def keep_deleting_local(checkout: Checkout) -> None:
 
 
 async def _filled(checkout: Checkout, id: str, attempt: Attempt) -> Attempt:
-    tail = _read_local(_folder(checkout) / str(attempt.generation))
+    tail = read_kept(checkout, id, attempt.generation)
     if tail is None and attempt.is_output_shared:
         try:
-            tail = await checkout.client.read(_key(id, attempt.generation), _decode)
+            tail = await read_shared(checkout, id, attempt.generation)
         except (Unavailable, Corrupt) as error:
             return replace(attempt, error=f"{attempt.error} Its output is unknown. {error}".lstrip())
     if tail is None or tail.id != id:
@@ -103,10 +138,6 @@ def _decode(data: bytes) -> Tail:
 
 def _folder(checkout: Checkout) -> Path:
     return checkout.folder / "output"
-
-
-def _key(id: str, generation: int) -> str:
-    return f"{_SHARED}{_hash(id.encode())}/{generation:015d}/end"
 
 
 def _hash(id: bytes) -> str:

@@ -11,7 +11,7 @@ from typing import Any, Final
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import CLOSED, Checkout, LocalView, crowd_delay_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.jobs import keys, ledger, output
+from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
@@ -31,6 +31,7 @@ _LEAVING_TIMEOUT_S: Final = 5.0
 _LONGEST_NAP_S: Final = 5.0
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
+_LIMITING, _ANSWERING = b"limiting", b"answering"
 MAX_CONCURRENCY: Final = 1000
 
 
@@ -65,6 +66,7 @@ async def work(
 
     await checkout.sync()
     await checkout.require_home()
+    await limits.publish(checkout, definitions)
     checkout.follow()
     runner = Runner(parts, concurrency)
     sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())
@@ -95,6 +97,7 @@ class Runner:
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
+        self._answered = self._checkout.position.commit  # roll calls up to here
 
     def sees_running_jobs(self) -> bool:
         return len(self._board.running) > len(self._board.orphans)
@@ -129,15 +132,16 @@ class Runner:
         self._attempts = [attempt for attempt in self._attempts if attempt.phase is not Phase.ENDED]
         for attempt in self._attempts:
             attempt.interrupt_as_needed()
+        timing = None
+        with self._checkout.noting_damage():
+            timing = self._catch_up()
+            self._heed_orders()
         if self._control.is_draining:
             if self._tasks.keys().isdisjoint(self._slots):
                 return None
             self._start(b"leaving", self._leave_line_once)
             return math.inf
-        try:
-            timing = self._catch_up()
-        except Corrupt as error:
-            self._checkout.note_damage(error)
+        if timing is None:
             return math.inf
         chores = list(self._chores.upcoming(timing.now))
         is_busy = self._board.has_work or any(chore.due_at <= timing.now for chore in chores)
@@ -171,6 +175,18 @@ class Runner:
                 self._start(chore.do, chore.do)
         return wake_at
 
+    def _heed_orders(self) -> None:
+        if not (orders := self._board.holds.orders):
+            return
+        name, control = self._parts.name, self._control
+        if keys.drain_key(name) in orders and not control.is_draining:
+            self._reporter.warn("This runner was told to drain, so it takes no more jobs.")
+            control.drain()
+        if (call := orders.get(keys.ROLL_CALL)) and call[1] > self._answered and _ANSWERING not in self._tasks:
+            about = roll_call.Answer(name, self._board.capabilities.hash, len(self._slots), control.is_draining)
+            self._answered = call[1]
+            self._start(_ANSWERING, roll_call.answer, self._checkout, call, about)
+
     async def _work_from(self, offer: Offer) -> None:
         """Claim the job, and run it and each whose claim a completion carries."""
         attempt = await self._prepare(offer)
@@ -192,9 +208,16 @@ class Runner:
         waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
         if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
             raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
+        name = entry.stored.name
+        definition = self._parts.definitions[name]
+        expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id, name), None)
+        if expect is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in expect):
+            self._start(_LIMITING, limits.restore, self._checkout, name, definition)
+            raise Conflict(f"The job {id!r} has no permit yet.")
+        expect.append((keys.pause_key(self._board.capabilities.queue_of(entry.stored.lane)), 0))
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
-        self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay))
+        self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay, expect))
         return attempt
 
     def _free_slots(self) -> tuple[set[bytes], list[bytes]]:

@@ -27,6 +27,7 @@ class Schedule(Struct, frozen=True):
     args: Any
     state: Literal["active", "paused"]
     next_at: float | None  # its next slot, which is in the past if no runner has submitted it; None while paused
+    overlap: str = "allow"
 
 
 class ScheduleChange(Struct, frozen=True):
@@ -135,4 +136,6 @@ def _show(name: str, standing: Standing | None) -> Schedule | None:
     if standing is None or (state := standing.record.state) == "removed":
         return None
     terms, next_at = standing.record.terms, None if standing.mark == cron.STOPPED else standing.mark.slot
-    return Schedule(name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at)
+    return Schedule(
+        name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at, terms.overlap
+    )

@@ -117,6 +117,8 @@ class Scheduler:
             if standing.mark.slot <= now:
                 slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(now))
                 standing = Standing(standing.record, mark)
+            if slots and terms.overlap == "skip":
+                slots = [] if schedules.is_unfinished(view, entry.name, slots[-1]) else slots[-1:]
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
                     jobs[id] = JobRecord(entry.name, round(now, 3), terms.args)

@@ -24,19 +24,20 @@ _LARGEST_ZONE_ERROR_S: Final = 3 * 3600
 ScheduleState = Literal["active", "paused", "removed"]
 
 
-class ScheduleTerms(Struct, frozen=True):
+class ScheduleTerms(Struct, frozen=True, omit_defaults=True):
     """All that shapes the slots."""
 
     schedule: str
     timezone: str
     missed: str
     args: msgspec.Raw
+    overlap: str = "allow"
 
     @classmethod
     def of(cls, job: JobDefinition) -> "ScheduleTerms | None":
         if job.schedule is None:
             return None
-        return cls(job.schedule, job.timezone, job.missed, submit.encode_args(job.args))
+        return cls(job.schedule, job.timezone, job.missed, submit.encode_args(job.args), job.overlap)
 
     @property
     def depends_on_zone_data(self) -> bool:
@@ -48,7 +49,7 @@ class ScheduleTerms(Struct, frozen=True):
 
     def is_same(self, other: "ScheduleTerms") -> bool:
         is_same_args = self.args == other.args or decode_value(self.args) == decode_value(other.args)
-        return is_same_args and self.has_times_of(other)
+        return is_same_args and self.overlap == other.overlap and self.has_times_of(other)
 
 
 class ScheduleRecord(Struct, frozen=True, omit_defaults=True):
@@ -157,6 +158,13 @@ def load(view: LocalView, name: str) -> ScheduleEntry:
 
 def stored_names(view: LocalView) -> Iterator[str]:
     return (key.removeprefix(_RECORDS).decode() for key, _, _ in view.scan(_RECORDS, records.prefix_end(_RECORDS)))
+
+
+def is_unfinished(view: LocalView, name: str, through: int) -> bool:
+    """Whether the job of the name's last slot is pending, or its code may be running."""
+    slot = _newest_slot(view, name, through)
+    entry = None if slot is None else ledger.load(view, cron.slot_id(name, slot))
+    return entry is not None and (entry.stored.state == "pending" or entry.claim is not None)
 
 
 def _newest_slot(view: LocalView, name: str, through: int) -> int | None:

@@ -2,21 +2,26 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Any, Final, TypeVar
+from graphlib import CycleError, TopologicalSorter
+from itertools import islice
+from typing import Any, Final, TypeVar, get_args
 
 import msgspec
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.holds import HoldsEdit, is_contention
 from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.model import (
     MAX_ARGS_BYTES,
+    MAX_DEPENDENCIES,
     MAX_PRIORITY,
     MAX_WAIT_S,
     Submission,
+    When,
     require_id,
     require_label,
     require_number,
@@ -24,19 +29,19 @@ from bucketlog.jobs.model import (
 from bucketlog.maintenance.retention import dated_rounds
 from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import State
 
 T = TypeVar("T")
 
 MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
+_MAX_AFTER_BYTES: Final = 500_000
 _CLOCK_CHECK_S: Final = 1.0
 
 NewJobs = dict[str, JobRecord]
 
 
 class OtherJob(Conflict):
-    """The id is taken by a job with another name or other arguments."""
+    """The id is taken by a job with another name, other arguments or other dependencies."""
 
 
 def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
@@ -59,26 +64,50 @@ def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, A
     return id
 
 
-def adding(state: State, jobs: NewJobs) -> Request:
+def adding(view: LocalView, jobs: NewJobs) -> Request:
     """The writes and preconditions that add those which are not in the ledger."""
-    changes: dict[bytes, bytes | None] = {}
-    expect = []
-    for sequence, (id, stored) in enumerate(jobs.items()):
-        if (existing := ledger.load(state, id)) is None:
-            changes |= ledger.store(id, stored, sequence)
-            expect.append((keys.job_key(id), 0))
-        elif not _is_same(existing.stored, stored):
-            raise OtherJob(
-                f"The job {id!r} exists with another name or other arguments, so nothing was written. Use a new id."
-            )
-    request = Request(ledger.writes_of(changes), expect=expect)
-    require_commit_size(len(changes), request.writes.size())
+    edit = HoldsEdit(view, max((job.submitted_at for job in jobs.values()), default=0))
+    add_to(edit, view, jobs)
+    request = edit.request()
+    require_commit_size(request.key_count() - len(request.expect), request.writes.size())
     return request
+
+
+def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
+    """A dependency is in the ledger already or is one of `jobs`, so only those can form a cycle."""
+    sequences: dict[str, int] = {}
+    for sequence, (id, job) in enumerate(jobs.items()):
+        if (existing := ledger.load(view, id)) is None:
+            sequences[id] = sequence
+        elif not _is_same(existing.stored, job):
+            raise OtherJob(
+                f"The job {id!r} exists with another name, other arguments or other dependencies, "
+                "so nothing was written. Use a new id."
+            )
+    needs = {id: jobs[id].after for id in sequences if jobs[id].after}
+    try:
+        in_order = list(TopologicalSorter(needs).static_order())
+    except CycleError as error:
+        cycle = " after ".join(map(repr, reversed(error.args[1])))
+        raise InvalidInput(f"These jobs would wait for one another for ever: {cycle[:1000]}.") from None
+    for id in in_order:
+        if id not in sequences and not view.get(keys.job_key(id)):
+            raise Conflict(
+                f"There is no job {id!r} to wait for, so nothing was written. It was never submitted, or has been "
+                "pruned. Submit it first, or in the same commit."
+            )
+    for id in [*(id for id in sequences if id not in needs), *filter(needs.__contains__, in_order)]:
+        edit.add(id, jobs[id], sequences[id])
+
+
+def have_dependencies(jobs: NewJobs) -> bool:
+    """Then only a current view can say that one is unknown."""
+    return any(job.after for job in jobs.values())
 
 
 async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> Request:
     """As `adding`, with their times by the bucket's clock even if they were prepared before its first reply."""
-    request = await checkout.read(lambda view: adding(view, jobs), max_staleness_s)
+    request = await checkout.read(lambda view: adding(view, jobs), 0 if have_dependencies(jobs) else max_staleness_s)
     if not request.expect or not await redate(checkout, jobs):
         return request
     return await checkout.read(lambda view: adding(view, jobs), None)
@@ -121,9 +150,9 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
     while True:
         try:
             return await save(ledger.joined(request, addition))
-        except Conflict:
+        except Conflict as conflict:
             tried, addition = addition, await checkout.read(lambda view: adding(view, jobs), None)
-            if addition.expect == tried.expect:
+            if addition.expect == tried.expect and not is_contention(conflict):
                 raise
 
 
@@ -144,6 +173,8 @@ def _new_job(submission: Any, now: float) -> JobRecord:
     if priority is not None:
         require_number(priority, "priority", -MAX_PRIORITY, MAX_PRIORITY, whole=True)
     require_number(delay, "delay", 0, MAX_WAIT_S)
+    if (when := submission.get("when", "done")) not in get_args(When):
+        raise InvalidInput(f'`when` must be "done" or "ended", not {when!r}.')
     return JobRecord(
         require_label(submission["name"], "job name"),
         round(now, 3),
@@ -151,8 +182,26 @@ def _new_job(submission: Any, now: float) -> JobRecord:
         queue=None if queue is None else require_label(queue, "queue"),
         priority=priority,
         due_at=round(now + delay, 3) if delay else None,
+        after=_dependencies(submission.get("after", ())),
+        when=when,
     )
 
 
+def _dependencies(after: Any) -> list[str]:
+    if isinstance(after, str | bytes | Mapping) or not isinstance(after, Iterable):
+        raise InvalidInput('`after` must be a list of ids, such as ["build-17"].')
+    ids = list(islice(after, MAX_DEPENDENCIES + 1))
+    if len(ids) > MAX_DEPENDENCIES or sum(len(require_id(id).encode()) for id in ids) > _MAX_AFTER_BYTES:
+        raise InvalidInput(
+            f"A job waits for at most {MAX_DEPENDENCIES:,} others, whose ids have at most {_MAX_AFTER_BYTES:,} bytes. "
+            "Put a job between that waits for some of them."
+        )
+    return list(dict.fromkeys(ids))
+
+
 def _is_same(one: JobRecord, other: JobRecord) -> bool:
-    return one.name == other.name and (one.args == other.args or decode_value(one.args) == decode_value(other.args))
+    """0.1.0 drops the dependencies from a record that it rewrites."""
+    is_same_args = one.args == other.args or decode_value(one.args) == decode_value(other.args)
+    may_have_lost_them = not one.after and (bool(one.attempts) or one.state != "pending")
+    is_same_wait = set(one.after) == set(other.after) and (one.when == other.when or not one.after)
+    return one.name == other.name and is_same_args and (is_same_wait or may_have_lost_them)

@@ -3,15 +3,14 @@
 import os
 from argparse import Namespace
 from collections.abc import Iterator
-from datetime import datetime, timedelta
 from functools import partial
 
 from msgspec.structs import asdict
 
-from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.database import checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, moment, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, moment, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict
 from bucketlog.history.events import Commit, Difference, Event, LineageChanged, Reverted
@@ -45,8 +44,8 @@ async def log(session: Session) -> None:
             args.prefix,
             key=args.key,
             author=args.author,
-            since=await _dated(db, args.since),
-            until=await _dated(db, args.until),
+            since=await dated(db, args.since),
+            until=await dated(db, args.until),
             limit=limit,
             after=after,
             oldest_first=args.reverse,
@@ -153,14 +152,6 @@ async def watch(session: Session) -> None:
 def _after(args: Namespace) -> int | None:
     after: int | None = args.after if args.first is None else max(0, args.first - 1)
     return after
-
-
-async def _dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetime | float | None:
-    """A time ago is by the bucket's clock, as the log's times are."""
-    if not isinstance(when, timedelta):
-        return when
-    await db.sync()
-    return checkout_of(db).client.time() - when.total_seconds()
 
 
 def _effects(plan: Reverted) -> str:

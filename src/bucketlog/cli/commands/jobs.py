@@ -1,14 +1,15 @@
-"""`job submit`, `list`, `show`, `wait`, `retry` and `cancel`."""
+"""`job submit`, `list`, `show`, `logs`, `wait`, `retry` and `cancel`."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.cli import text
-from bucketlog.cli.console import STDERR
-from bucketlog.cli.options import Option, seconds, takes, whole_number
+from bucketlog.cli.console import STDERR, STDOUT
+from bucketlog.cli.options import DRY_RUN, Option, dated, moment, seconds, takes, whole_number
 from bucketlog.cli.session import TIMED_OUT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import Attempt, Job
@@ -16,6 +17,10 @@ from bucketlog.protocol.documents import parse_json
 
 _JOB_STATES = ["pending", "running", "done", "failed", "lost", "cancelled"]
 _JOB_ID = Option("ID", "the job's id")
+_STATE = Option("--state STATE", f"one of {', '.join(_JOB_STATES)}", choices=_JOB_STATES)
+_NAME = Option("--name NAME", "only the jobs of this name")
+_SINCE = Option("--since TIME", "only the jobs submitted, started or ended since then, such as 2h", type=moment)
+_WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _SINCE, DRY_RUN
 
 
 @takes(
@@ -25,6 +30,8 @@ _JOB_ID = Option("ID", "the job's id")
     Option("--queue QUEUE", "in place of the definition's"),
     Option("--priority N", "in place of the definition's; higher runs first", type=int),
     Option("--delay SECONDS", "do not start it sooner", type=seconds, default=0),
+    Option("--after ID", "wait for this job; may be repeated", action="append", default=[]),
+    Option("--when done|ended", "how those must end; done", choices=["done", "ended"], default="done"),
     example="""bucketlog job submit reindex --id reindex-2027-01 --args '{"shard": 3}'""",
 )
 async def submit(session: Session) -> None:
@@ -32,11 +39,18 @@ async def submit(session: Session) -> None:
     job_args = None if args.args is None else parse_json(os.fsencode(args.args), "--args")
     async with session.open_to_write() as db:
         job = await db.jobs.submit(
-            args.name, args.id, job_args, queue=args.queue, priority=args.priority, delay=args.delay
+            args.name,
+            args.id,
+            job_args,
+            queue=args.queue,
+            priority=args.priority,
+            delay=args.delay,
+            after=args.after,
+            when=args.when,
         )
         session.console.done(job, job.id, even_if_quiet=True)
         news = f"Submitted in commit {job.commit}." if job.created else f"It was submitted before, and is {job.state}."
-        session.console.note(news)
+        session.console.note(f"{news} It is cancelled already. {job.reason}" if job.created and job.has_ended else news)
         if os.isatty(STDERR) and job.created:
             _warn_if_undefined(session, checkout_of(db).folder.parent, job)
 
@@ -50,11 +64,7 @@ def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
             session.console.note(f"{CONFIG_NAME} does not define {job.name!r}, so it waits for a runner that does.")
 
 
-@takes(
-    Option("--state STATE", f"one of {', '.join(_JOB_STATES)}", choices=_JOB_STATES),
-    Option("--name NAME", "only the jobs of this name"),
-    Option("-n --limit N", "only the newest N", type=whole_number),
-)
+@takes(_STATE, _NAME, Option("-n --limit N", "only the newest N", type=whole_number))
 async def list_jobs(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:
@@ -62,8 +72,12 @@ async def list_jobs(session: Session) -> None:
         if console.is_json:
             console.documents(jobs)
         elif jobs:
-            rows = [(job.id, job.name, job.state, len(job.attempts), text.moment(job.submitted_at)) for job in jobs]
-            console.lines(text.table([("ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED"), *rows]))
+            rows = [
+                (it.id, it.name, it.state, len(it.attempts), text.moment(it.submitted_at), it.reason or "")
+                for it in jobs
+            ]
+            reason = "REASON" if any(job.reason for job in jobs) else ""
+            console.lines(text.table([("ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED", reason), *rows]))
         session.note_count(len(jobs), "job", db.position.commit, db.position.lineage)
 
 
@@ -73,6 +87,26 @@ async def show(session: Session) -> int:
         if (job := await db.jobs.show(session.args.id)) is None:
             return _absent(session, db)
         session.console.result(job, *_describe(job))
+    return 0
+
+
+@takes(_JOB_ID, Option("-f --follow", "go on until the job has ended"))
+async def logs(session: Session) -> int:
+    args, console, shown = session.args, session.console, 0
+    async with session.open() as db:
+        if await db.jobs.show(args.id) is None:
+            return _absent(session, db)
+        with console.while_read():
+            async for part in db.jobs.logs(args.id, follow=args.follow):
+                if part.attempt not in (shown, 1):
+                    console.note(f"Attempt {part.attempt}:")
+                shown = part.attempt
+                if console.is_json:
+                    console.documents([part])
+                else:
+                    console.write((text.safe_lines(part.text) if os.isatty(STDOUT) else part.text).encode())
+    if not shown:
+        console.note("No output is to be had here. A definition shares it with `share_output = true`.")
     return 0
 
 
@@ -88,22 +122,34 @@ async def wait(session: Session) -> int:
     return 0 if job.state == "done" else 1
 
 
-@takes(_JOB_ID)
+@takes(*_WHICH_JOBS, example="bucketlog job retry --name test --since 2h")
 async def retry(session: Session) -> int:
-    async with session.open_to_write() as db:
-        return _report_change(session, db, await db.jobs.retry(session.args.id))
+    return await _change(session, AsyncJobLedger.retry, AsyncJobLedger.retry_many)
 
 
-@takes(_JOB_ID)
+@takes(*_WHICH_JOBS, example="bucketlog job cancel --name test --state pending")
 async def cancel(session: Session) -> int:
-    async with session.open_to_write() as db:
-        return _report_change(session, db, await db.jobs.cancel(session.args.id))
+    return await _change(session, AsyncJobLedger.cancel, AsyncJobLedger.cancel_many)
 
 
-def _report_change(session: Session, db: AsyncDatabase, job: Job | None) -> int:
-    if job is None:
-        return _absent(session, db)
-    session.console.done(job, f"Job {job.id} is {job.state}.")
+async def _change(
+    session: Session, one: Callable[..., Awaitable[Job | None]], many: Callable[..., Awaitable[list[Job]]]
+) -> int:
+    args, console = session.args, session.console
+    has_filter = (args.state, args.name, args.since) != (None, None, None)
+    if has_filter == (args.id is not None) or (args.dry_run and not has_filter):
+        raise InvalidInput("Give either a job's id, or any of --state, --name and --since, which take --dry-run too.")
+    async with session.open() if args.dry_run else session.open_to_write() as db:
+        if has_filter:
+            jobs = await many(db.jobs, args.state, args.name, await dated(db, args.since), dry_run=args.dry_run)
+        elif job := await one(db.jobs, args.id):
+            jobs = [job]
+        else:
+            return _absent(session, db)
+        for job in jobs:
+            console.done(job, f"Job {job.id} is {job.state}.")
+        if has_filter:
+            console.note(f"{'It would change' if args.dry_run else 'Changed'} {text.counted(len(jobs), 'job')}.")
     return 0
 
 
@@ -118,6 +164,10 @@ def _describe(job: Job) -> Iterator[str]:
         "id": job.id,
         "name": job.name,
         "state": job.state,
+        "reason": job.reason,
+        "after": f"{', '.join(job.after[:10])}{', ...' * (len(job.after) > 10)} (when {job.when})"
+        if job.after
+        else None,
         "args": None if job.args is None else text.to_json(job.args).decode(),
         "queue": job.queue,
         "priority": job.priority,

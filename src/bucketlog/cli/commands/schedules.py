@@ -83,7 +83,8 @@ def _describe(change: ScheduleChange) -> str:
 
 def _terms(schedule: Schedule) -> str:
     args = "" if schedule.args is None else f", args {_args(schedule)}"
-    return f'"{schedule.schedule}" ({schedule.timezone}, missed {schedule.missed}{args})'
+    overlap = ", overlap skip" if schedule.overlap == "skip" else ""
+    return f'"{schedule.schedule}" ({schedule.timezone}, missed {schedule.missed}{overlap}{args})'
 
 
 def _next(schedule: Schedule) -> str:

@@ -70,7 +70,7 @@ async def _fill(_: Link, task: tuple[str, int]) -> dict[str, list[str]]:
                 name, at = rng.choice(NAMES), round(began + number * 0.01, 3)
                 id, has_failed = f"{name}-{rng.randbytes(8).hex()}", rng.randrange(FAILED_ONE_IN) == 0
                 attempt = Attempt(f"runner-{rng.randrange(1400)}", number, at, at, "failed" if has_failed else "done")
-                job = JobRecord(name, at).after(attempt).ended("failed" if has_failed else "done", at)
+                job = JobRecord(name, at).with_attempt(attempt).ended("failed" if has_failed else "done", at)
                 # A job that has run leaves the deletions of these behind.
                 changes |= dict.fromkeys([keys.waiting_key(job.lane, id), keys.running_key(id), keys.grant_key(id)])
                 changes |= ledger.store(id, job)

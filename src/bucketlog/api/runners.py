@@ -1,0 +1,69 @@
+"""Seeing and steering the runners and their queues. The code behind them is loaded on first use."""
+
+from __future__ import annotations
+
+import builtins
+from functools import partial
+from typing import TYPE_CHECKING
+
+from bucketlog.api.writes import AsyncWrites
+from bucketlog.leases.fences import ambient_fences
+
+if TYPE_CHECKING:
+    from bucketlog.jobs.model import Queue, RunnerInfo
+
+
+class AsyncRunners:
+    """The store's runners, wherever they are."""
+
+    def __init__(self, database: AsyncWrites) -> None:
+        self._database = database
+
+    async def list(self) -> builtins.list[RunnerInfo]:
+        """Calls the roll, which takes a commit, a PUT from each runner, and up to five polls."""
+        from bucketlog.jobs.roll_call import call
+
+        return await call(self._database._checkout)
+
+    async def drain(self, name: str) -> builtins.list[str]:
+        """Tell a runner to finish its jobs and exit, or with USER@HOST all of those there. Gives their names."""
+        from bucketlog.jobs.model import MAX_ID_BYTES, require_label
+        from bucketlog.jobs.roll_call import draining, to_drain
+
+        checkout = self._database._checkout
+        require_label(name, "runner's name", MAX_ID_BYTES)
+        if runners := await checkout.read(lambda view: to_drain(view, name), 0):
+            await checkout.commit(draining(runners, checkout.client.clock.latest()), ambient_fences(checkout))
+        return runners
+
+
+class AsyncQueues:
+    """The queues that have jobs or runners, or are paused."""
+
+    def __init__(self, database: AsyncWrites) -> None:
+        self._database = database
+
+    async def list(self) -> builtins.list[Queue]:
+        """In the order of their names."""
+        from bucketlog.jobs.listing import read_whole_ledger
+        from bucketlog.jobs.queues import Survey
+
+        checkout, max_staleness = self._database._checkout, self._database._max_staleness
+        return await read_whole_ledger(
+            checkout, lambda view: Survey(view, checkout.client.time()).queues(), max_staleness
+        )
+
+    async def pause(self, name: str) -> bool:
+        """No job of the queue starts from now on, and those that are running go on. False if it was paused already."""
+        return await self._set(name, is_paused=True)
+
+    async def resume(self, name: str) -> bool:
+        """False if it was not paused."""
+        return await self._set(name, is_paused=False)
+
+    async def _set(self, name: str, is_paused: bool) -> bool:
+        from bucketlog.jobs.model import require_label
+        from bucketlog.jobs.queues import pausing
+
+        checkout, plan = self._database._checkout, partial(pausing, require_label(name, "queue"), is_paused)
+        return await checkout.update(plan, ambient_fences(checkout)) is not None

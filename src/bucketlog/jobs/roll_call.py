@@ -1,0 +1,97 @@
+"""Finds out which runners are up, and tells them to drain.
+
+Heartbeats from idle runners would cost more than all their jobs. So the asker commits a roll call, and each runner
+that sees it answers once, in the name of an empty object. One listing then gives a thousand answers.
+"""
+
+import asyncio
+import re
+from base64 import urlsafe_b64decode, urlsafe_b64encode
+from collections import defaultdict
+from contextlib import suppress
+from typing import Final
+
+import msgspec
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Unavailable
+from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.ledger import Capabilities
+from bucketlog.jobs.model import RunnerInfo
+from bucketlog.jobs.queues import Survey
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Entry
+
+_ANSWERS: Final = "runners/"
+_ANSWER_KEY: Final = re.compile(rf"{_ANSWERS}([0-9]{{15}})/([\w=-]+)")  # another store may have this prefix
+_PATIENCE_POLLS: Final = 5
+_LOOK_S: Final = 0.5
+
+
+class Answer(Struct, frozen=True, array_like=True):
+    runner: str
+    capabilities: str
+    concurrency: int
+    is_draining: bool
+    version: str = ""
+    lag_s: float = 0
+
+
+async def answer(checkout: Checkout, call: Entry, about: Answer) -> None:
+    from importlib.metadata import version
+
+    lag_s = round(max(0.0, checkout.client.fine_time() - ledger.decode(call[0], float)), 2)
+    text = ledger.encode(msgspec.structs.replace(about, version=version("bucketlog"), lag_s=lag_s))
+    with suppress(Unavailable):
+        await checkout.client.create(f"{_ANSWERS}{call[1]:015d}/{urlsafe_b64encode(text).decode()}", b"")
+
+
+async def call(checkout: Checkout) -> list[RunnerInfo]:
+    """It waits a few polls for the runners that the ledger shows. An answer to a later call counts too."""
+    client, env = checkout.client, checkout.env
+    await checkout.sync()
+    order = ledger.writes_of({keys.ROLL_CALL: ledger.encode(round(client.fine_time(), 3))})
+    commit = (await checkout.commit(Request(order, message="roll call"))).commit
+    header = checkout.health.header
+    give_up_at = env.now() + _PATIENCE_POLLS * (header.poll_s if header else 1.0)
+    answers: dict[str, Answer] = {}
+    while True:
+        await asyncio.sleep(_LOOK_S)
+        listed = [found for entry in await client.listing(_ANSWERS) if (found := _ANSWER_KEY.fullmatch(entry.key))]
+        for found in listed:
+            with suppress(ValueError):
+                if int(found[1]) >= commit:
+                    given = msgspec.json.decode(urlsafe_b64decode(found[2]), type=Answer)
+                    answers.setdefault(given.runner, given)
+        runners = await checkout.read(lambda view: _described(Survey(view, client.time()), answers), 0)
+        if env.now() >= give_up_at or all(runner.state != "silent" for runner in runners):
+            with suppress(Unavailable):
+                await client.delete([found[0] for found in listed if int(found[1]) < commit])
+            return runners
+
+
+def to_drain(view: LocalView, name: str) -> list[str]:
+    """The runner of that name, or those whose names have it before the last slash."""
+    return sorted(runner for runner in Survey(view, 0).runners if name in (runner, runner.rpartition("/")[0]))
+
+
+def draining(runners: list[str], now: float) -> Request:
+    orders = {keys.drain_key(runner): ledger.encode(round(now, 3)) for runner in runners}
+    return Request(ledger.writes_of(orders), message="drain runners")
+
+
+def _described(survey: Survey, answers: dict[str, Answer]) -> list[RunnerInfo]:
+    running = defaultdict(list)
+    for id, claim in survey.claims.items():
+        running[claim.runner].append(id)
+
+    def described(name: str, given: Answer | None) -> RunnerInfo:
+        able = survey.capabilities.get(given.capabilities if given else survey.runners[name], Capabilities({}, []))
+        known = able.queues, sorted(able.jobs), running[name]
+        if given is None:
+            return RunnerInfo(name, "silent", *known)
+        state: Final = "draining" if given.is_draining else "up"
+        return RunnerInfo(name, state, *known, given.version, given.concurrency, given.lag_s)
+
+    return [described(name, answers.get(name)) for name in sorted(survey.runners.keys() | answers.keys())]
