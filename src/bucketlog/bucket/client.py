@@ -26,7 +26,7 @@ _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _LONGEST_PAUSE_S = 4.0
 _DELETE_BATCH_KEYS = 1000
-_DISTANCE_SAMPLES = 12
+_DISTANCE_SAMPLES = 48
 
 logger = logging.getLogger("bucketlog")
 

@@ -15,7 +15,14 @@ from bucketlog.protocol.proposals import Proposal
 from bucketlog.tasks import Signal
 from bucketlog.writer.bell import Bell
 from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.pacing import KEEP_ALIVE_S, LEAST_CROWD, UNCOUNTED_CROWD, crowd_delay_s
+from bucketlog.writer.pacing import (
+    KEEP_ALIVE_S,
+    LEAST_CROWD,
+    UNCOUNTED_CROWD,
+    crowd_delay_s,
+    keep_alive_s,
+    verdict_delay_s,
+)
 
 _LONGEST_FAILURE_S = 3.0
 _UNCOUNTED_S = 0.2
@@ -60,7 +67,7 @@ class Combiner:
     def idle_s(self) -> float:
         """How long it may wait for proposals before it must show that it is alive, or give up the role."""
         if self._info.combiner:
-            return self._swapped_at + KEEP_ALIVE_S - self._env.now()
+            return self._swapped_at + keep_alive_s(self._info.crowd) - self._env.now()
         is_leaving = self.leave_at < math.inf
         return 0.0 if is_leaving else self.inbox.last_post_at + self._env.tuning.standing_s - self._env.now()
 
@@ -73,16 +80,16 @@ class Combiner:
     def is_failing(self) -> bool:
         return self._env.now() - self._failing_since > _LONGEST_FAILURE_S
 
-    def next_info(self, poll_s: float, has_own_writes: bool, is_outraced: bool) -> CombinerInfo:
+    def next_info(self, has_own_writes: bool, is_outraced: bool) -> CombinerInfo:
         """What its next round should tell the writers."""
         inbox, now = self.inbox, self._env.now()
         if has_own_writes:
             inbox.note_writer(self._id)
-        crowd, distance_ms = inbox.crowd(poll_s), round(1000 * self._client.distance_s)
+        crowd, distance_ms = inbox.crowd(), round(1000 * self._client.distance_s)
         if crowd >= LEAST_CROWD or is_outraced:
             self._crowded_at = now
         # A writer needs a poll and a post, and we a listing, before it is heard from again.
-        turn_s = max(KEEP_ALIVE_S, 4 * self._client.latency_s) + crowd_delay_s(crowd, poll_s)
+        turn_s = max(KEEP_ALIVE_S, 4 * self._client.latency_s) + crowd_delay_s(crowd) + verdict_delay_s(crowd)
         is_crowded = now == self._crowded_at or (bool(self._info.combiner) and now - self._crowded_at < turn_s)
         crowd = self._estimate(crowd) if is_crowded else 0
         if now >= self.leave_at or (not is_crowded and self.leave_at < math.inf):

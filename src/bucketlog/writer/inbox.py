@@ -14,12 +14,12 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, decode_post
 from bucketlog.tasks import Signal, stop
 from bucketlog.writer.bell import Bell
-from bucketlog.writer.pacing import LOOKBACK_S, crowd_delay_s, is_bell_in_use, shards_for
+from bucketlog.writer.pacing import LOOKBACK_S, crowd_delay_s, is_bell_in_use, shards_for, verdict_delay_s
 
-_FIRST_LOOKBACK_ROUNDS = 24
+_FIRST_LOOKBACKS_ROUNDS = 24, 4
 _SHALLOW_LOOKBACK_S = 0.3
 _DEEP_LISTING_EVERY = 8
-_UNSHARDED_LANES = 2
+_LANES_PER_SHARD = 2
 _CROWD_MEMORY_SLACK_S = 0.25
 _REQUEST_TIMEOUT_S = 1.0
 _FETCH_TRIES = 10
@@ -35,8 +35,8 @@ class _Shard:
     def __init__(self, number: int, now: float, round: int) -> None:
         self.number = number
         # When each listing began, and the round then. The first ones look back over an earlier combiner's time.
-        self._starts = deque([(now, max(0, round - _FIRST_LOOKBACK_ROUNDS))])
-        self._listings = 2 * number
+        self._starts = deque((now - LOOKBACK_S / 2, max(0, round - back)) for back in _FIRST_LOOKBACKS_ROUNDS)
+        self._listings = 2 * number - 1  # a small crowd's one shard is listed deeply first
 
     def next_start(self, now: float) -> str:
         starts = self._starts
@@ -74,7 +74,7 @@ class Inbox:
         self._listing_until = self._sharded_until = self._swept_at = -math.inf
         self._is_sweep_due = True
         self._wanted = Signal()
-        self._tasks = [asyncio.create_task(self._list(lane)) for lane in range(names.INBOX_SHARDS)]
+        self._tasks = [asyncio.create_task(self._list(lane)) for lane in range(_LANES_PER_SHARD * names.INBOX_SHARDS)]
         self._tasks.append(asyncio.create_task(self._hear_the_bell()))
 
     def expect(self, info: CombinerInfo) -> None:
@@ -121,12 +121,16 @@ class Inbox:
         self._heard_at.pop(writer, None)
         self._heard_at[writer] = self._env.now()
 
-    def crowd(self, poll_s: float) -> int:
+    def crowd(self) -> int:
         """The writers heard from within the time that one of them takes to post again."""
-        since = self._env.now() - crowd_delay_s(len(self._heard_at), poll_s) - _CROWD_MEMORY_SLACK_S
+        since = (
+            self._env.now()
+            - max(crowd_delay_s(len(self._heard_at)), verdict_delay_s(len(self._heard_at)))
+            - _CROWD_MEMORY_SLACK_S
+        )
         while self._heard_at and self._heard_at[writer := next(iter(self._heard_at))] < since:
             del self._heard_at[writer]
-        return len(self._heard_at) + len(self._unfetched) + len(self._fetchers)
+        return len(self._heard_at) + len(self._unfetched)
 
     async def read_once(self, timeout_s: float) -> None:
         """Wait until it has listed, and fetched what it found."""
@@ -161,13 +165,13 @@ class Inbox:
             await asyncio.sleep(began_at + gap_s - self._env.now())
 
     async def _list(self, lane: int) -> None:
-        """Each lane has a shard. While writers use only the first, two lanes take turns at it."""
+        """Two lanes take turns at each shard that writers are using."""
         retry = Retry(self._env)
         while True:
             began_at, began_round = self._env.now(), self.recent.last_round
             is_sharded = began_at < self._sharded_until
             is_busy = self._info.combiner or began_at < self._listing_until
-            if not (is_sharded or (is_busy and lane < _UNSHARDED_LANES)):
+            if not (is_sharded or (is_busy and lane < _LANES_PER_SHARD)):
                 if lane or not self._is_sweep_due:
                     await self._wanted.wait()
                     continue
@@ -176,7 +180,7 @@ class Inbox:
                     await self._wanted.wait(wait_s)
                     continue
                 self._swept_at += 1 / _SWEEPS_PER_S
-            shard, self._is_sweep_due = self._shards[lane if is_sharded else 0], False
+            shard, self._is_sweep_due = self._shards[lane // _LANES_PER_SHARD], False
             if await self._list_once(shard, shard.next_start(began_at)):
                 retry.reset()
                 shard.note_listing(began_at, began_round)

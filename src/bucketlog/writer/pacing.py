@@ -12,9 +12,10 @@ UNCOUNTED_CROWD: Final = 250  # assumed while a new combiner gives a crowd of 0
 LEAST_CROWD: Final = 3  # for a combiner to be named: two writers are served as well by the bell, with few listings
 ROUNDS_PER_S: Final = 14  # of a busy log at S3's latency
 
-_READS_PER_S: Final = 5250  # a little under one S3 partition's limit
-_FLEET_POLLS_PER_S: Final = 2000
-_GROWING_CROWD_S: Final = 0.016
+_POSTS_PER_S: Final = 3200  # each is a write and a read, of which one S3 partition allows 3,500 and 5,500
+_GROWING_CROWD_S: Final = 0.0065
+_LONGEST_VERDICT_S: Final = 1.0
+_BUSY_KEEP_ALIVE_S: Final = 0.22
 _SHARDED_CROWD: Final = 100
 _RINGING_CROWD: Final = 40
 
@@ -29,15 +30,24 @@ def is_bell_in_use(info: CombinerInfo) -> bool:
     return not info.combiner or 0 < info.crowd < _RINGING_CROWD or bool(info.turn_ms and not info.crowd)
 
 
+def keep_alive_s(crowd: int) -> float:
+    """A named combiner starts a round at least this often. Many wait on one that serves a large crowd."""
+    return KEEP_ALIVE_S if crowd < _SHARDED_CROWD else _BUSY_KEEP_ALIVE_S
+
+
+def crowd_of(info: CombinerInfo) -> int:
+    return info.crowd or (UNCOUNTED_CROWD if info.combiner and not info.turn_ms else 0)
+
+
 def is_clearly_nearer(distance_s: float, than_ms: int) -> bool:
-    return 1.5 * distance_s + 0.015 < than_ms / 1000
+    return 1.5 * distance_s + 0.02 < than_ms / 1000
 
 
-def crowd_delay_s(crowd: int, poll_s: float) -> float:
-    """How long a writer waits after posting before it looks at `head`. This is what keeps a burst under the limit.
+def verdict_delay_s(crowd: int) -> float:
+    """How long a writer waits after posting before it looks at `head`. A look that comes too soon is a wasted read."""
+    return min(_LONGEST_VERDICT_S, _GROWING_CROWD_S * math.sqrt(crowd))
 
-    Each post costs a fetch and a poll, out of the reads that the followers leave. A small crowd waits longer than
-    its share, since it may be the front of a large one that is still arriving.
-    """
-    followers_per_s = max(0.0, _FLEET_POLLS_PER_S - crowd / poll_s)
-    return max(2 * crowd / (_READS_PER_S - followers_per_s), _GROWING_CROWD_S * math.sqrt(crowd))
+
+def crowd_delay_s(crowd: int) -> float:
+    """The time between one writer's posts, on average. This is what keeps a burst under the bucket's limits."""
+    return crowd / _POSTS_PER_S

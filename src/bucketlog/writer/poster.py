@@ -17,21 +17,25 @@ from bucketlog.writer.pacing import (
     KEEP_ALIVE_S,
     LOOKBACK_S,
     ROUNDS_PER_S,
-    UNCOUNTED_CROWD,
     crowd_delay_s,
+    crowd_of,
     is_bell_in_use,
     is_clearly_nearer,
+    keep_alive_s,
     shards_for,
+    verdict_delay_s,
 )
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 
 _FIRST_POLL_S = 0.08  # until a combiner beside the bucket has heard of a post and swapped
 _LATER_POLL_S = 0.02
+_LOOK_AGAIN = 0.45  # of the first wait for a verdict
+_HEAD_START_S = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _POST_TIMEOUT_S = 1.0
 _MOST_PROPOSALS = 1000
 _SWAP_ALLOWANCE_S = 0.2
 _ANSWER_S = 0.3  # a standing combiner answers a ring within this, and three of its round trips
-_STAGGER_S = 0.1
+_STAGGER_S = 0.07
 _MOST_CHALLENGERS_PER_S = 200
 _SENTINELS, _SENTINEL_POLL_S = 3, 0.05  # the first few in line to take over watch closely
 _EAGER_CHALLENGERS = 8
@@ -54,6 +58,7 @@ class Poster:
         self._work = work
         self._rings: dict[asyncio.Task[bool], None] = {}
         self._opened_at = self._env.now()
+        self._paced_until = -math.inf
         self._polls = 0
         self._rank = self._env.random.random()
         self._term = b"", -math.inf  # the holder last seen, and since when
@@ -73,10 +78,28 @@ class Poster:
                 return now - write.posted_at > listed_s
             return now - write.rung_at > heard_s
 
-        return [write for write in writes if is_due(write)]
+        return [write for write in writes if is_due(write)] if now >= self.next_post_at(info) else []
+
+    def next_post_at(self, info: CombinerInfo) -> float:
+        """A writer that joins a crowd takes a random place in it."""
+        now, delay_s = self._env.now(), crowd_delay_s(info.crowd)
+        if self._paced_until < now - delay_s - _HEAD_START_S:
+            self._paced_until = now + self._rank * max(0, delay_s - _HEAD_START_S)
+        return self._paced_until - _HEAD_START_S
+
+    def next_step_at(self, info: CombinerInfo) -> float:
+        post_at = self.next_post_at(info)
+        return min(self.next_poll_at, post_at if post_at > self._env.now() else math.inf)
+
+    def shared_poll_s(self, info: CombinerInfo) -> float:
+        """How old a poll by another of this machine's processes may be, to serve in place of its own."""
+        return verdict_delay_s(crowd_of(info)) * _LOOK_AGAIN
 
     async def post(self, writes: list[Write], header: HeadHeader, writer_id: bytes, large_round_s: float) -> bool:
         at, client, now = header.position, self._client, self._env.now()
+        self._paced_until = (
+            max(now, self._paced_until) + crowd_delay_s(header.combining.crowd) * self._replica.slowdown()
+        )
         guest = next((write for write in writes if write.wants_turn), None)
         for write in writes[: _MOST_PROPOSALS + 1]:
             write.first_posted_at = min(write.first_posted_at, now)
@@ -100,7 +123,9 @@ class Poster:
             self._polls = 0
             if self._unanswered[0] != at.round:
                 self._unanswered = at.round, now
-            delay_s = max(_FIRST_POLL_S, self._crowd_delay_s(header)) + 2 * header.combining.distance_ms / 1000
+            delay_s = max(_FIRST_POLL_S, self._verdict_delay_s(header)) + 2 * header.combining.distance_ms / 1000
+            # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
+            delay_s = max(delay_s, min(LOOKBACK_S, self._paced_until - _HEAD_START_S - self._env.now()))
             self.next_poll_at = min(self.next_poll_at, self._after(self._watching(header, delay_s - client.distance_s)))
             return True
         client.note_failure("post to the inbox", reply)
@@ -141,7 +166,7 @@ class Poster:
             return
         self._polls += 1
         gap_s = min(0.4, _LATER_POLL_S * 1.4 ** min(self._polls, 10))
-        gap_s = self._watching(header, max(gap_s, self._crowd_delay_s(header) * 0.7))
+        gap_s = self._watching(header, max(gap_s, self._verdict_delay_s(header) * _LOOK_AGAIN))
         self.next_poll_at = self._after(_LATER_POLL_S if any(write.wants_turn for write in waiting) else gap_s)
 
     def note_all_decided(self) -> None:
@@ -170,7 +195,11 @@ class Poster:
             if is_in_line and self._client.distance_s and is_clearly_nearer(self._client.distance_s, info.distance_ms):
                 return True
             # A combiner that swaps but never decides our posts may be unable to read the inbox.
-            since = self._env.now() - _IGNORED_PATIENCES * patience_s - 10 * crowd_delay_s(info.crowd, header.poll_s)
+            since = (
+                self._env.now()
+                - _IGNORED_PATIENCES * patience_s
+                - 10 * (crowd_delay_s(info.crowd) + verdict_delay_s(info.crowd))
+            )
         # Each gets a full term: otherwise a crowd that was kept waiting deposes every successor before it can read.
         return self._term[1] < since and any(write.first_posted_at < since for write in waiting)
 
@@ -188,17 +217,16 @@ class Poster:
         ahead = self._rank * max(16, info.crowd)
         swap_s = max(_SWAP_ALLOWANCE_S, 2 * self._client.latency_s, 2 * info.distance_ms / 1000) + info.turn_ms / 1000
         swap_s += _NEWCOMER_S * (self._env.now() - self._opened_at < _NEWCOMER_AGE_S)  # it may be about to end
-        return KEEP_ALIVE_S + swap_s + max(_STAGGER_S * math.log2(1 + ahead), ahead / _MOST_CHALLENGERS_PER_S)
+        swap_s += KEEP_ALIVE_S if info.is_first_release else keep_alive_s(info.crowd)
+        return swap_s + max(_STAGGER_S * math.log2(1 + ahead), ahead / _MOST_CHALLENGERS_PER_S)
 
     def _watching(self, header: HeadHeader, delay_s: float) -> float:
         crowd = header.combining.crowd
         return min(delay_s, _SENTINEL_POLL_S) if crowd > 10 * _SENTINELS > 10 * self._rank * crowd else delay_s
 
-    def _crowd_delay_s(self, header: HeadHeader) -> float:
-        info = header.combining
-        crowd = info.crowd or (UNCOUNTED_CROWD if info.combiner and not info.turn_ms else 0)
+    def _verdict_delay_s(self, header: HeadHeader) -> float:
         # Writers give way less than followers do: someone is waiting for them.
-        return crowd_delay_s(crowd, header.poll_s) * max(1, self._replica.slowdown() / 2.5)
+        return verdict_delay_s(crowd_of(header.combining)) * max(1, self._replica.slowdown() / 2.5)
 
     def _after(self, delay_s: float) -> float:
         return self._env.now() + max(0, delay_s) * self._env.random.uniform(0.85, 1.15)

@@ -136,7 +136,8 @@ class Writer:
             will_swap = not (replica.header and self._should_post(replica.header))
             if will_swap and (replica.header is None or self._may_keep_others_out()):
                 self._bell.overhear()
-            if not await replica.poll(whole=will_swap):
+            max_age_s = 0 if will_swap or not replica.header else self._poster.shared_poll_s(replica.header.combining)
+            if not await replica.poll(whole=will_swap, max_age_s=max_age_s):
                 await self._back_off()
                 return
             self._swaps.note_poll()
@@ -153,7 +154,7 @@ class Writer:
             self._swaps.lost_races = 0
             if not await self._post(header) and self._pending.waiting():
                 self._poster.next_poll_at = min(self._poster.next_poll_at, self._env.now() + 2)
-                await self._work.wait(self._poster.next_poll_at - self._env.now())
+                await self._work.wait(self._poster.next_step_at(header.combining) - self._env.now())
         elif replica.head:
             await self._swap_own(replica.head, replica.etag)
         if self._swaps.lost_races % _LOSSES_BETWEEN_RINGS == 1 and (header := replica.header):
@@ -236,7 +237,7 @@ class Writer:
         if not (agenda.proposals or inbox.next_turn()) and combiner.idle_s() > 0 and self.role is not Role.YIELDING:
             await self._work.wait(min(_HELD_BACK_S, combiner.idle_s()))
             return
-        info = combiner.next_info(head.index.poll_s, bool(writes), is_outraced=self._swaps.lost_races >= 2)
+        info = combiner.next_info(bool(writes), is_outraced=self._swaps.lost_races >= 2)
         if new_head := await self._swap(head, etag, writes, agenda, recent, info):
             combiner.note_round(new_head, agenda.proposals)
 
