@@ -14,7 +14,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [What `head` carries](head-contents.md) | Why the newest rounds are inside it | |
 | [Lineages](lineages.md) | How histories and leases are told apart | |
 | [The baseline](baseline.md) | What direct swaps can do | Its figures for combining predate the [bell](../docs/architecture.md#the-write-path). |
-| [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It rings the bell, and a combiner stands by. |
+| [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It [rings the bell](summoning.md), and a combiner stands by. |
+| [Summoning](summoning.md) | How far, large and slow writers get through | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | **Storage** | | |
