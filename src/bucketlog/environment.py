@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
+from bucketlog.short_turns import short_turns
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
 
@@ -101,7 +102,8 @@ class Environment:
 
     async def offload(self, work: Callable[[], T]) -> T:
         """Run slow local work without holding up polls and writes."""
-        return await asyncio.to_thread(work)
+        with short_turns():
+            return await asyncio.to_thread(work)
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
         threading.Thread(target=work, name=name, daemon=True).start()

@@ -12,7 +12,7 @@ from bucketlog.replica.trail import Stretch, extend_trail
 from bucketlog.writer.commit import CLOSED
 from bucketlog.writer.doubts import as_errand, naming_writes, write_ids
 from bucketlog.writer.large import LargeWrite, Overtaken
-from bucketlog.writer.pacing import crowd_delay_s
+from bucketlog.writer.pacing import turnaround_s
 from bucketlog.writer.pending import Fence
 
 __all__ = [
@@ -30,7 +30,6 @@ __all__ = [
     "anchored_at",
     "as_errand",
     "borrowing_writes",
-    "crowd_delay_s",
     "extend_trail",
     "find_moved",
     "has_remains",
@@ -45,6 +44,7 @@ __all__ = [
     "read_part",
     "read_rounds",
     "read_segment",
+    "turnaround_s",
     "uncounted_pace_s",
     "write_ids",
 ]

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, Final
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import CLOSED, Checkout, LocalView, crowd_delay_s
+from bucketlog.checkout import CLOSED, Checkout, LocalView, turnaround_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
@@ -240,9 +240,7 @@ class Runner:
         self._board.catch_up(checkout, now)
         self._board.release_due(checkout.client.clock.earliest(), now)
         poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)
-        patience_s = (
-            max(poll_s, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * crowd_delay_s(crowd, poll_s)
-        ) * health.slowdown
+        patience_s = (max(poll_s, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
             self._in_touch_since = now
         self._confirmed_at = max(health.confirmed_at, (status and status.confirmed_at) or -math.inf)

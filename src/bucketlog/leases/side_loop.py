@@ -1,11 +1,8 @@
 """A second event loop with its own connections, for requests that must not wait for the checkout's loop."""
 
 import asyncio
-import os
-import sys
-import threading
-from collections.abc import Callable, Coroutine, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from collections.abc import Callable, Coroutine
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
@@ -15,11 +12,11 @@ from bucketlog.checkout import find_moved
 from bucketlog.errors import Corrupt, NotLive
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
+from bucketlog.short_turns import short_turns
 from bucketlog.tasks import Signal, stop
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
-_SHORT_TURN_S = 3e-4  # every waiting thread wakes this often
 # Leases that were granted together fall due together, and must not use up the bucket's 3,500 writes a second.
 _RENEWALS_AT_ONCE = 200
 _DELETIONS_AT_ONCE = 64
@@ -29,44 +26,6 @@ def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *a
     """From any thread. A loop that has closed has nobody left to tell."""
     with suppress(RuntimeError):
         loop.call_soon_threadsafe(function, *arguments)
-
-
-class _ShortTurns:
-    """Each system call gives up the GIL, and getting it back takes a turn of every busy thread: 5 ms by default."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._users = 0
-        self._usual_s = 0.0
-
-    @contextmanager
-    def __call__(self) -> Iterator[None]:
-        with self._lock:
-            self._users += 1
-            if self._users == 1:
-                self._usual_s = sys.getswitchinterval()
-                sys.setswitchinterval(min(self._usual_s, _SHORT_TURN_S))
-        try:
-            yield
-        finally:
-            with self._lock:
-                self._users -= 1
-                if not self._users:
-                    self._restore()
-
-    def reset(self) -> None:
-        """In a forked child, which has none of the users' threads."""
-        if self._users:
-            self._restore()
-        self._lock, self._users = threading.Lock(), 0
-
-    def _restore(self) -> None:
-        if sys.getswitchinterval() < 1.1 * _SHORT_TURN_S:  # unless the program has set its own meanwhile
-            sys.setswitchinterval(self._usual_s + 1e-7)  # Python rounds down to microseconds
-
-
-_short_turns = _ShortTurns()
-os.register_at_fork(after_in_child=_short_turns.reset)
 
 
 class SideLoop:
@@ -117,7 +76,7 @@ class SideLoop:
 
     def hurrying(self) -> AbstractContextManager[None]:
         """Around a request that a deadline waits for, so that the process's busy threads cannot starve it."""
-        return nullcontext() if self._loop is self._home else _short_turns()
+        return nullcontext() if self._loop is self._home else short_turns()
 
     def note_failure(self, what: str, failure: Unknown) -> None:
         """Nothing is logged from this loop, since a log handler may block."""

@@ -27,7 +27,7 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     crowd: int = 0  # how many writers have been heard from lately
     holder: bytes = b""  # the process that has the combiner's role, and answers the bell even while none is named
     distance_ms: int = 0  # the holder's, from the bucket
-    turn_ms: int = 0  # how long a named process that is not the holder may take over its one round
+    turn_ms: int = 0  # extra time for the next round: it is a large write's, or follows one
 
     @property
     def is_first_release(self) -> bool:

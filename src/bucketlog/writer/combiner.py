@@ -19,9 +19,8 @@ from bucketlog.writer.pacing import (
     KEEP_ALIVE_S,
     LEAST_CROWD,
     UNCOUNTED_CROWD,
-    crowd_delay_s,
     keep_alive_s,
-    verdict_delay_s,
+    turnaround_s,
 )
 
 _LONGEST_FAILURE_S = 3.0
@@ -89,7 +88,7 @@ class Combiner:
         if crowd >= LEAST_CROWD or is_outraced:
             self._crowded_at = now
         # A writer needs a poll and a post, and we a listing, before it is heard from again.
-        turn_s = max(KEEP_ALIVE_S, 4 * self._client.latency_s) + crowd_delay_s(crowd) + verdict_delay_s(crowd)
+        turn_s = max(KEEP_ALIVE_S, 4 * self._client.latency_s) + turnaround_s(crowd)
         is_crowded = now == self._crowded_at or (bool(self._info.combiner) and now - self._crowded_at < turn_s)
         crowd = self._estimate(crowd) if is_crowded else 0
         if now >= self.leave_at or (not is_crowded and self.leave_at < math.inf):

@@ -25,6 +25,9 @@ from bucketlog.protocol.records import Changes, Writes, prefix_end, show_key
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal, retrieve_failure
 
+_RESTORE_S = 1.0
+_ABSORB_KEY_S = 3e-6
+
 
 class Overtaken(Unavailable):
     """What was prepared can no longer be brought up to date, and must be prepared again."""
@@ -43,6 +46,7 @@ class LargeWrite(abc.ABC):
 
     def __init__(self, at: Position) -> None:
         self.at = at  # it has taken in the log up to here
+        self.absorb_s = _RESTORE_S  # how long others may need to take its round in
         self.payloads: dict[str, bytes] = {}  # of its attachment
 
     @abc.abstractmethod
@@ -77,6 +81,7 @@ class LargeCommit(LargeWrite):
     def __init__(self, request: Request, uploaded: Writes, view: LocalView, doomed: Iterable[bytes] = ()) -> None:
         super().__init__(view.position)
         self._judgement = Forejudgement(request, uploaded, view, view.get_many, view.position)
+        self.absorb_s = _ABSORB_KEY_S * (len(uploaded.keys) + len(request.adds) + len(request.patches))
         self._doomed = dict.fromkeys(doomed, True)  # whether each is still there
 
     @property

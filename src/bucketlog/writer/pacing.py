@@ -51,3 +51,8 @@ def verdict_delay_s(crowd: int) -> float:
 def crowd_delay_s(crowd: int) -> float:
     """The time between one writer's posts, on average. This is what keeps a burst under the bucket's limits."""
     return crowd / _POSTS_PER_S
+
+
+def turnaround_s(crowd: int) -> float:
+    """What a crowd adds to the time from one of a writer's posts to its next."""
+    return crowd_delay_s(crowd) + verdict_delay_s(crowd)

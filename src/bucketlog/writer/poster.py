@@ -23,6 +23,7 @@ from bucketlog.writer.pacing import (
     is_clearly_nearer,
     keep_alive_s,
     shards_for,
+    turnaround_s,
     verdict_delay_s,
 )
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
@@ -195,11 +196,7 @@ class Poster:
             if is_in_line and self._client.distance_s and is_clearly_nearer(self._client.distance_s, info.distance_ms):
                 return True
             # A combiner that swaps but never decides our posts may be unable to read the inbox.
-            since = (
-                self._env.now()
-                - _IGNORED_PATIENCES * patience_s
-                - 10 * (crowd_delay_s(info.crowd) + verdict_delay_s(info.crowd))
-            )
+            since = self._env.now() - _IGNORED_PATIENCES * patience_s - 10 * turnaround_s(info.crowd)
         # Each gets a full term: otherwise a crowd that was kept waiting deposes every successor before it can read.
         return self._term[1] < since and any(write.first_posted_at < since for write in waiting)
 

@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Hint, Stored, Unknown
 from bucketlog.errors import Corrupt, Error
@@ -60,6 +62,8 @@ class Swaps:
         if (view := self._local.view()).position != head.position:  # another process has moved the copy on
             self.must_poll = True
             return None
+        if agenda.large and info.combiner:  # or it would be deposed by others who are no quicker
+            info = replace(info, turn_ms=info.turn_ms + round(1000 * agenda.large.absorb_s))
         try:
             new_head, attachments = self._builder.build(head, view, agenda, recent, info)
         except Error as error:

@@ -1,0 +1,47 @@
+"""Shortens the turns that threads take at the interpreter, while a loop must stay quick beside a busy thread."""
+
+import os
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+_SHORT_TURN_S = 3e-4  # every waiting thread wakes this often
+
+
+class _ShortTurns:
+    """Each system call gives up the GIL, and getting it back takes a turn of every busy thread: 5 ms by default."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._users = 0
+        self._usual_s = 0.0
+
+    @contextmanager
+    def __call__(self) -> Iterator[None]:
+        with self._lock:
+            self._users += 1
+            if self._users == 1:
+                self._usual_s = sys.getswitchinterval()
+                sys.setswitchinterval(min(self._usual_s, _SHORT_TURN_S))
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._users -= 1
+                if not self._users:
+                    self._restore()
+
+    def reset(self) -> None:
+        """In a forked child, which has none of the users' threads."""
+        if self._users:
+            self._restore()
+        self._lock, self._users = threading.Lock(), 0
+
+    def _restore(self) -> None:
+        if sys.getswitchinterval() < 1.1 * _SHORT_TURN_S:  # unless the program has set its own meanwhile
+            sys.setswitchinterval(self._usual_s + 1e-7)  # Python rounds down to microseconds
+
+
+short_turns = _ShortTurns()
+os.register_at_fork(after_in_child=short_turns.reset)
