@@ -25,6 +25,7 @@ from bucketlog.tasks import Signal
 _QUICK_RETRIES_S = 0.03, 0.15
 _HOT_FACTOR = 2
 _GRACE_S = 0.06  # how late a poll may be before another process sends it
+_READING_CROWD, _CROWDED_STRETCH_S = 1000, 0.1  # whose combiner needs most of the bucket's reads
 _NAP_S = 1.0
 _UNHEARD_NAPS = 3  # then a process polls, whatever the rota says
 _OWN_POLL_S = 120.0  # and at least this often, to keep the bucket's time
@@ -151,7 +152,9 @@ class Follower:
 
     def _gap_s(self) -> float:
         """Between polls, as this process wants them."""
-        stretch = self._replica.slowdown() - 1
+        header, stretch = self._replica.header, self._replica.slowdown() - 1
+        if header and header.combining.crowd >= _READING_CROWD:
+            stretch += _CROWDED_STRETCH_S
         gap_s = self._interval_s * (max(1, self.pace_s) + stretch) if self._interval_s else self._hot_pace_s() + stretch
         return gap_s if self.is_awake else max(gap_s, self._env.tuning.idle_poll_s)
 
