@@ -24,6 +24,7 @@ from bucketlog.writer.pacing import (
 )
 
 _LONGEST_FAILURE_S = 3.0
+_HEAVY_CROWD = 40
 _UNCOUNTED_S = 0.2
 _FIRST_COUNT_S = 1.0
 _LARGEST_GUESS = 1400
@@ -85,6 +86,10 @@ class Combiner:
         if has_own_writes:
             inbox.note_writer(self._id)
         crowd, distance_ms = inbox.crowd(), round(1000 * self._client.distance_s)
+        if (
+            self._info.combiner and self._info.distance_ms and crowd >= _HEAVY_CROWD
+        ):  # which would slow any successor too
+            distance_ms = min(distance_ms, self._info.distance_ms)
         if crowd >= LEAST_CROWD or is_outraced:
             self._crowded_at = now
         # A writer needs a poll and a post, and we a listing, before it is heard from again.

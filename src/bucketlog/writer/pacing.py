@@ -13,7 +13,7 @@ LEAST_CROWD: Final = 3  # for a combiner to be named: two writers are served as 
 ROUNDS_PER_S: Final = 14  # of a busy log at S3's latency
 
 _POSTS_PER_S: Final = 3200  # each is a write and a read, of which one S3 partition allows 3,500 and 5,500
-_GROWING_CROWD_S: Final = 0.0065
+_GROWING_CROWD_S: Final = 0.007
 _LONGEST_VERDICT_S: Final = 1.0
 _BUSY_KEEP_ALIVE_S: Final = 0.22
 _SHARDED_CROWD: Final = 100

@@ -30,7 +30,7 @@ from bucketlog.writer.pending import Exposure, PendingWrites, Write
 
 _FIRST_POLL_S = 0.08  # until a combiner beside the bucket has heard of a post and swapped
 _LATER_POLL_S = 0.02
-_LOOK_AGAIN = 0.45  # of the first wait for a verdict
+_LOOK_AGAIN = 0.55  # of the first wait for a verdict
 _HEAD_START_S = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _POST_TIMEOUT_S = 1.0
 _MOST_PROPOSALS = 1000
