@@ -12,7 +12,9 @@ from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.frames import Draft
+from bucketlog.protocol.head import CombinerInfo, HeadBytes
+from bucketlog.protocol.proposals import decode_post
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.liveness import longest_wait
@@ -315,3 +317,22 @@ async def test_a_slow_transaction_beside_plain_writes_to_its_key():
 @pytest.mark.parametrize("seed", range(30))
 def test_every_write_is_decided_within_its_bound_in_a_random_fleet(seed):
     assert longest_wait(seed).share_of_bound < 1
+
+
+@pytest.mark.parametrize(
+    ("before", "amount", "is_offered"), [(5, 1, True), (None, -1, True), (0.5, 1, False), (5, 0.1, False)]
+)
+@virtual
+async def test_only_whole_sums_are_left_to_a_first_release_combiner_that_cannot_be_outraced(before, amount, is_offered):
+    with s3_world() as world:
+        far = await start(world, "far", 0.3)
+        await far.db.put("other" if before is None else "n", before)
+        far.spawn(far.db.commit(add={"n": amount}))
+        for _ in range(100):
+            head = HeadBytes(world.bucket.read("head")).whole()
+            at = head.position
+            frame = Draft(at.lineage, at.commit, at.digest).frame(at, world.bucket.time())
+            world.bucket.write("head", head.then(frame, head.index, CombinerInfo(b"old", 5), Tuning()).encode())
+            await asyncio.sleep(0.05)
+        posts = [decode_post(at.store_id, world.bucket.read(key)) for key in world.bucket.keys(names.inbox_shard(0))]
+        assert posts and any(post.proposals for post in posts) == is_offered

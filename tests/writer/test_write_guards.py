@@ -130,7 +130,7 @@ async def test_a_posted_write_is_left_to_the_log_though_its_precondition_fails_f
         a, _ = await two_checkouts(world)
         await a.db.put("k", "deleted before the post is read")
         checkout = checkout_of(a.db)
-        at, writer = await checkout.sync(), checkout._committer._writer
+        at, writer = await checkout.sync(), checkout._committer.writer
         writer._pending.add(write := Write(build_request(put={"k": 1}, expect={"k": 0}), [], -1))
         Exposure(writer._pending.ready(at), None)
         assert writer._sendable(at) == [write]

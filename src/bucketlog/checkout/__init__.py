@@ -9,11 +9,10 @@ from bucketlog.replica.residence import anchored_at, find_moved, has_remains, is
 from bucketlog.replica.restore import read_manifest, read_part
 from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
 from bucketlog.replica.trail import Stretch, extend_trail
-from bucketlog.writer.commit import CLOSED
 from bucketlog.writer.doubts import as_errand, naming_writes, write_ids
 from bucketlog.writer.large import LargeWrite, Overtaken
 from bucketlog.writer.pacing import turnaround_s
-from bucketlog.writer.pending import Fence
+from bucketlog.writer.pending import CLOSED, Fence
 
 __all__ = [
     "CLOSED",

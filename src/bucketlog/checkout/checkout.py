@@ -5,9 +5,9 @@ import math
 import os
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Deadline, logger
 from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored
@@ -22,11 +22,13 @@ from bucketlog.replica.follower import Follower, keep_compact
 from bucketlog.replica.replica import NOT_RESTORED, Replica
 from bucketlog.replica.restore import restore, view_at
 from bucketlog.tasks import Progress, retrieve_failure, stop
-from bucketlog.writer.commit import CLOSED, Committer
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeWrite
-from bucketlog.writer.pending import Fence
-from bucketlog.writer.writer import Writer
+from bucketlog.writer.pending import CLOSED, Fence
+
+if TYPE_CHECKING:
+    from bucketlog.writer.commit import Committer
+    from bucketlog.writer.writer import Writer
 
 T = TypeVar("T")
 
@@ -74,9 +76,8 @@ class Checkout:
         self._local = local = LocalCopy(folder, env, store_id)
         self._replica = replica = Replica(client, local, store_id)
         self._follower = follower = Follower(replica, local, client, interval_s)
-        self._writer = Writer(client, local, replica)
         self._access = _WriteAccess(folder, client)
-        self._committer = Committer(client, local, replica, self._writer, Doubts(folder))
+        self._is_closing = False
         self._is_following = False
         self._is_closed = False
         self._background: dict[asyncio.Task[None], None] = {}
@@ -97,12 +98,23 @@ class Checkout:
         # Writing.
         self.require_home = partial(replica.residence.require, self.head)
         self.require_write_access = self._access.require
-        self.settle_doubts = partial(self._committer.settle_doubts, self.timeout_s)
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
         self.relocate = replica.relocate
         self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
         self.restore_salvaged = partial(restore, client, local, confirmation=None)
+
+    @cached_property
+    def _committer(self) -> "Committer":
+        from bucketlog.writer.commit import Committer  # a command that only reads need not load the write side
+
+        committer = Committer(self.client, self._local, self._replica, Doubts(self.folder))
+        committer.is_closed = self._is_closing
+        return committer
+
+    @property
+    def _writer(self) -> "Writer | None":
+        return self._committer.writer if "_committer" in vars(self) else None
 
     @property
     def bucket(self) -> Bucket:
@@ -114,7 +126,8 @@ class Checkout:
         """Makes no request. Safe from any thread."""
         replica, follower, writer = self._replica, self._follower, self._writer
         seen = replica.header, replica.head, replica.etag, replica.confirmed_at, replica.last_sent, replica.slowdown()
-        written = writer.is_combining, writer.role.is_holder, replica.swapped_round, writer.builder.sealer.last_key
+        roles = (writer.is_combining, writer.role.is_holder) if writer else (False, False)
+        written = *roles, replica.swapped_round, writer.builder.sealer.last_key if writer else ""
         return Health(*seen, follower.pace_s, follower.is_awake, replica.is_damaged, follower.error, *written)
 
     @property
@@ -130,8 +143,8 @@ class Checkout:
 
     def follow(self) -> None:
         """Keep up with the log until closed."""
-        if not self._is_following and not self._committer.is_closed:
-            self._is_following = self._writer.is_staying = True
+        if not self._is_following and not self._is_closing:
+            self._is_following = self._committer.writer.is_staying = True
             self.in_background(self._follower.run())
             self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
 
@@ -269,6 +282,10 @@ class Checkout:
             max_staleness_s = 0
         return None
 
+    async def settle_doubts(self) -> None:
+        """Make sure that no write which was abandoned before now can land after the caller's next."""
+        await self._committer.settle_doubts(self.timeout_s)
+
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         await self.require_home()  # a copy cannot tell
@@ -294,7 +311,9 @@ class Checkout:
     async def close(self) -> None:
         try:
             await stop(*self._background)
-            await self._committer.close()
+            self._is_closing = True
+            if self._writer:
+                await self._committer.close()
             # Short-lived commands must finish these, or a checkout used only by them would never recover.
             with suppress(Error):
                 if self._replica.is_damaged:

@@ -22,10 +22,8 @@ from bucketlog.replica.replica import Replica
 from bucketlog.tasks import retrieve_failure, run_all, stop
 from bucketlog.writer.doubts import Doubts, as_errand, naming_writes
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, keys_under
-from bucketlog.writer.pending import Fence, Write
+from bucketlog.writer.pending import CLOSED, Fence, Write
 from bucketlog.writer.writer import Writer
-
-CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
@@ -36,14 +34,12 @@ _PREPARATIONS = 4
 class Committer:
     """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
 
-    def __init__(
-        self, client: BucketClient, local: LocalCopy, replica: Replica, writer: Writer, doubts: Doubts
-    ) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, doubts: Doubts) -> None:
         self._client = client
         self._env = client.env
         self._local = local
         self._replica = replica
-        self._writer = writer
+        self.writer = Writer(client, local, replica)
         self._doubts = doubts
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
@@ -146,7 +142,7 @@ class Committer:
 
     async def close(self) -> None:
         self.is_closed = True
-        await self._writer.close()
+        await self.writer.close()
         await stop(*self._settling.values())
 
     def _settle(self, id: bytes) -> asyncio.Task[None]:
@@ -208,7 +204,7 @@ class Committer:
                 try:
                     decision = await self._decide(write, timeout_s)
                 finally:
-                    self._writer.builder.preparations.own.pop(attachment, None)
+                    self.writer.builder.preparations.own.pop(attachment, None)
             except (Overtaken, Corrupt) as error:
                 if (preparations := preparations + 1) == _PREPARATIONS or isinstance(error, DamagedObject):
                     raise
@@ -250,7 +246,7 @@ class Committer:
         if large:
             large.payloads = payloads
             await large.advance(self._replica, await self._synced(timeout_s))
-        self._writer.builder.preparations.own |= payloads
+        self.writer.builder.preparations.own |= payloads
         return Write(request, fences, self._replica.last_sent, large)
 
     async def _synced(self, timeout_s: float) -> Position:
@@ -266,7 +262,7 @@ class Committer:
         withdrawal_s = min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)
 
         def withdraw(withdrawal_s: float) -> None:
-            self._writer.withdraw(write, write.lost_lease() or self._client.nothing_written())
+            self.writer.withdraw(write, write.lost_lease() or self._client.nothing_written())
             # Counted from now, so that a process that was paused past its timeout still looks at the log.
             timers.append(
                 loop.call_later(withdrawal_s, lambda: write.give_up(self._client.unavailable("reach the log")))
@@ -286,7 +282,7 @@ class Committer:
                 if self.is_closed:
                     write.give_up(Error(CLOSED))
                 else:
-                    self._writer.add(write)
+                    self.writer.add(write)
                 decision = await write.result
         finally:
             for timer in timers:

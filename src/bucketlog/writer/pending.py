@@ -14,9 +14,12 @@ from bucketlog.errors import Error, HistoryGone, LeaseLost
 from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id, window_of
+from bucketlog.protocol.records import State
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.replica import Replica
 from bucketlog.writer.large import LargeWrite
+
+CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WINDOWS = 16
 
@@ -55,6 +58,7 @@ class Write(WriteState):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
+        self.is_whole_sum = False  # it only adds integers to integers, which release 0.1.0 does exactly too
         self.decided_in: Frame | None = None
         self.posted_at = self.rung_at = -math.inf
         self.first_posted_at = math.inf
@@ -66,7 +70,9 @@ class Write(WriteState):
 
     @property
     def needs_a_newer_combiner(self) -> bool:
-        return self.wants_turn or (self.request is not None and self.request.derives_changes())
+        return self.wants_turn or (
+            self.request is not None and self.request.derives_changes() and not self.is_whole_sum
+        )
 
     def read(self, frame: Frame) -> None:
         had_ended = self.has_ended
@@ -107,6 +113,15 @@ class PendingWrites:
     def waiting(self) -> list[Write]:
         self._writes = [write for write in self._writes if not write.result.done()]
         return self._writes
+
+    def note_whole_sums(self, state: State) -> None:
+        for write in self.waiting():
+            if (request := write.request) and request.adds and not replace(request, adds=[]).derives_changes():
+                numbers = [
+                    number for key, amount in request.adds for number in (amount, (state.get(key) or (b"0", 0))[0])
+                ]
+                write.is_whole_sum = all(number.removeprefix(b"-").isdigit() and len(number) < 19 for number in numbers)
+                write.posted_at = write.rung_at = -math.inf
 
     def has_posted(self) -> bool:
         return any(write.first_posted_at < math.inf for write in self.waiting())

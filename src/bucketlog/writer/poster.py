@@ -142,7 +142,7 @@ class Poster:
         at, client = header.position, self._client
         lifetime_s = self._env.tuning.proposal_lifetime_s if writes else _TURN_LIFETIME_S + 4 * client.latency_s
         post = Post(writer_id, client.time() + lifetime_s, distance_ms=round(1000 * client.distance_s))
-        is_newer = any(write.request and write.request.derives_changes() for write in writes)
+        is_newer = any(write.needs_a_newer_combiner for write in writes)
         (post.newer if is_newer else post.proposals).extend(self._pending.proposal(write, at) for write in writes)
         if guest:
             turn_s = _LEAST_TURN_S + 4 * max(client.distance_s, client.latency_s) + 2 * large_round_s

@@ -36,6 +36,7 @@ _FAR_S = 0.1  # further from the bucket than the combiner by this much, a writer
 _POSTING_S = 1.0  # how long a writer goes on posting after it has lost a race
 _LINGER_S = 2.0  # how long a combiner serves a crowd after it is closed
 _LOSSES_BETWEEN_RINGS = 4
+_LOSSES_TO_FIRST_RELEASE = 3  # whose combiner hears no bell, so only a won race takes its role
 _SUMMONS_TRIES = 2
 _HELD_BACK_S = 0.1
 _READ_FIRST_CROWD, _READ_FIRST_S = 100, 0.5
@@ -157,6 +158,8 @@ class Writer:
                 await self._work.wait(self._poster.next_step_at(header.combining) - self._env.now())
         elif replica.head:
             await self._swap_own(replica.head, replica.etag)
+            if header.combining.is_first_release and self._swaps.lost_races >= _LOSSES_TO_FIRST_RELEASE:
+                self._pending.note_whole_sums(self._local.view())
         if self._swaps.lost_races % _LOSSES_BETWEEN_RINGS == 1 and (header := replica.header):
             await self._pending.read_decisions(header.position)  # a poll may have ended during the swap
             if replica.header is header and not self._would_stamp_an_old_lineage():
