@@ -21,6 +21,7 @@ from bucketlog_lab.store import Fault
 PEAK_EVERY_S = 60
 LEAST_COMMITS = 1000  # so that a p99 means something
 IDLE_AFTER_S = 60.0  # the product slows an unread checkout's polls after this long
+UNCOUNTED_CHECKOUTS = 1000  # a larger fleet that has just started polls over its budget for a minute, until counted
 FINISH_S = 60.0  # for the last commits
 JOBS_END_AFTER_S = 3.0  # so that cutting the jobs short delays none of them
 
@@ -113,7 +114,7 @@ def measure(harness: BenchHarness) -> None:
         act=act,
         during=mark_the_bill,
         faults=[Fault("internal", probability=args.failing)] if args.failing else [],
-        warm_up_s=5 + (IDLE_AFTER_S if some_sleep else 0),
+        warm_up_s=5 + (IDLE_AFTER_S if some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS else 0),
         give_up_s=options["seconds"] + FINISH_S,
     )
     run_trial(harness, scenario)
