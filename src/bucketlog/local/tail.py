@@ -83,9 +83,12 @@ class Layer:
 class LazyLayer:
     """Rounds that are searched one by one, until searching has cost as much as indexing them would."""
 
-    def __init__(self, rounds: Rounds, spent: int = 0) -> None:
+    def __init__(self, rounds: Rounds, earlier: "LazyLayer | None" = None) -> None:
+        """`earlier` is a layer of the first of these rounds, whose searches count here too."""
         self.contents: Rounds | Layer = rounds  # one attribute, so that threads need no lock
-        self.spent = spent
+        self.spent: int = earlier.spent if earlier else 0
+        # By key: how many of the frames have been searched for it, and its last change in those.
+        self._searches: dict[bytes, tuple[int, Versioned | None]] = earlier._searches if earlier else {}
         self._price = _price_of(rounds.frames)
 
     @property
@@ -107,15 +110,21 @@ class LazyLayer:
         rounds = self.contents
         if isinstance(rounds, Layer):
             return rounds.entries.get(key)
-        mark = key_mark(key)
-        suspects = [frame for frame in rounds.frames if frame.may_change(mark)]
-        self.spent += len(rounds.frames)
-        for frame in reversed(suspects):
-            if not self._affords(_OPENING_COST + frame.change_count // 2):
+        searched, found = self._searches.get(key, (0, None))
+        if searched > len(rounds.frames):  # by a later layer
+            searched, found = 0, None
+        mark, unsearched = key_mark(key), rounds.frames[searched:]
+        if not self._affords(1 + len(unsearched)):
+            return self.indexed().find(key)
+        for frame in reversed([frame for frame in unsearched if frame.may_change(mark)]):
+            is_likely = frame.may_change_under(key)  # in a large round, most marks match by chance
+            if not self._affords(_OPENING_COST + frame.change_count // (2 if is_likely else 8)):
                 return self.indexed().find(key)
-            if change := frame.changes(rounds.attachments).last_of(key):
-                return change
-        return None if self._affords(0) else self.indexed().find(key)
+            if is_likely and (change := frame.changes(rounds.attachments).last_of(key)):
+                found = change
+                break
+        self._searches[key] = len(rounds.frames), found
+        return found
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
         rounds, prefix = self.contents, shared_prefix(start, end)
@@ -154,7 +163,7 @@ def with_rounds(layers: Iterable[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
     if stack and isinstance(top := stack[-1], LazyLayer):
         stack.pop()
         if isinstance(contents := top.contents, Rounds):
-            return [*stack, LazyLayer(Rounds.joined([contents, rounds]), top.spent)]
+            return [*stack, LazyLayer(Rounds.joined([contents, rounds]), top)]
         entries = contents.entries
         while stack and isinstance(below := stack[-1], Layer) and len(below.entries) <= 2 * len(entries):
             entries = below.entries | entries
