@@ -110,7 +110,7 @@ class Environment:
 
 
 def release_free_memory() -> None:
-    """glibc keeps what each thread has freed, which after large values is many times what is in use."""
+    """glibc keeps what each thread has freed, which after large values or many compactions is more than is in use."""
     import ctypes
 
     with suppress(AttributeError):

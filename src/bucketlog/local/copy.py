@@ -208,7 +208,7 @@ class LocalCopy:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
         if (state := self._state()) and not self.files.closed.is_set():
             self._compactor.compact(quick, _indexed_count(self._newest) >= self.env.tuning.tail_changes)
-            if state.tail_bytes >= _LARGE_TAIL_BYTES:
+            if not quick or state.tail_bytes >= _LARGE_TAIL_BYTES:
                 release_free_memory()
 
     def purge(self) -> None:
