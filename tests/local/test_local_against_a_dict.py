@@ -155,3 +155,17 @@ def test_the_last_of_a_rounds_changes_to_a_key_wins(tmp_path):
         view = LocalCopy(tmp_path, Machine()).view()
         view.layers[0].spent = -1000  # so that it is searched, not indexed
         assert view.get(key) == entry
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_views_that_share_their_searches_each_show_their_own_position(tmp_path, seed):
+    log, chance, views = Log(seed), random.Random(seed), []
+    copy = layered_copy(tmp_path, log)
+    for _ in range(30):
+        log.feed(copy, 1, tidy=False)
+        views.append((copy.view(), dict(log.records)))
+        views[-1][0].layers[-1].spent = -(10**9)  # so that it is searched, not indexed
+        for view, records in chance.choices(views, k=4):
+            keys = chance.choices(log.keys, k=20)
+            assert [view.get(key) for key in keys] == [records.get(key) for key in keys]
+    assert all(isinstance(view.layers[-1].contents, Rounds) for view, _ in views)

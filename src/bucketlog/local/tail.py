@@ -89,6 +89,7 @@ class LazyLayer:
         self.spent: int = earlier.spent if earlier else 0
         # By key: how many of the frames have been searched for it, and its last change in those.
         self._searches: dict[bytes, tuple[int, Versioned | None]] = earlier._searches if earlier else {}
+        self._opened: tuple[Frame | None, Changes] = earlier._opened if earlier else (None, Changes())  # the last
         self._price = _price_of(rounds.frames)
 
     @property
@@ -117,10 +118,17 @@ class LazyLayer:
         if not self._affords(1 + len(unsearched)):
             return self.indexed().find(key)
         for frame in reversed([frame for frame in unsearched if frame.may_change(mark)]):
-            is_likely = frame.may_change_under(key)  # in a large round, most marks match by chance
-            if not self._affords(_OPENING_COST + frame.change_count // (2 if is_likely else 8)):
+            opened, changes = self._opened
+            if frame is not opened:
+                is_likely = frame.may_change_under(key)  # in a large round, many marks match by chance
+                if not self._affords(_OPENING_COST + frame.change_count // (2 if is_likely else 8)):
+                    return self.indexed().find(key)
+                if not is_likely:
+                    continue
+                self._opened = frame, (changes := frame.changes(rounds.attachments))
+            elif not self._affords(frame.change_count // 32):
                 return self.indexed().find(key)
-            if is_likely and (change := frame.changes(rounds.attachments).last_of(key)):
+            if change := changes.last_of(key):
                 found = change
                 break
         self._searches[key] = len(rounds.frames), found
