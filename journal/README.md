@@ -22,12 +22,13 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
 | [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |
 | [Other settings, policies and servers](other-servers.md) | botocore's part, `--sse`, Ceph, SeaweedFS and 409 | |
-| [Replicated sites](replicated-sites.md) | Why they are refused | |
+| [Replicated sites](replicated-sites.md) | Why they are refused | Failing over to a replica now takes [`recover --to`](one-live-store.md). |
 | [The local copy](local-copy.md) | The tail, runs and parts | A full disk and lost unsynced writes were later tested, [from outside](promise-check.md) and on [many machines](many-machines.md). |
 | [Replay or restore](replay-or-restore.md) | How a checkout catches up | |
 | **Upkeep** | | |
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
+| [One live store](one-live-store.md) | Homes, backups and moves | |
 | [Import](import.md) | Parsing, sorting and resuming | |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
 | [Reading the past](reading-the-past.md) | How old records are found, and what a revert may undo | |

@@ -52,6 +52,7 @@ async def test_a_copy_can_be_read_but_takes_no_write_lease_or_job(url, endpoint)
             with pytest.raises(NotLive, match=f"a copy of the store at {HOME}"):
                 await write
         assert contents(place) == before
+        assert ((await db.status()).copy_of, (await a.db.status()).copy_of) == (HOME, None)
         await a.db.put("k", 1)
 
 

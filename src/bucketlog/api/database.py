@@ -36,7 +36,7 @@ from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, Asy
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes
+from bucketlog.checkout import Checkout, LocalView, Polling, is_at, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
@@ -51,6 +51,7 @@ from bucketlog.protocol.documents import (
     require_message,
 )
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.places import home_of
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
 from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
@@ -163,10 +164,12 @@ class AsyncDatabase(AsyncWrites):
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
         checkout = self._checkout
         state: SyncState = "offline"
-        bucket = problem = None
+        bucket = problem = copy_of = None
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
+                if (home := home_of(head.index)) and not await is_at(checkout.client, home):
+                    copy_of = home.url
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
@@ -184,6 +187,7 @@ class AsyncDatabase(AsyncWrites):
             disk_bytes=checkout.disk_bytes(),
             bucket=bucket,
             kept_copies=list(map(str, kept_copies(checkout.folder))),
+            copy_of=copy_of,
         )
 
     @property

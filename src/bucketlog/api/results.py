@@ -171,6 +171,7 @@ class Status(Struct, frozen=True):
     disk_bytes: int
     bucket: BucketStatus | None  # None unless the state is "current"
     kept_copies: list[str]  # of earlier states that were too old to compare with the log
+    copy_of: str | None = None  # the store's URL, if this place is found to be only a copy or backup of it
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

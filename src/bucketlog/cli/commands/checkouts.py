@@ -99,6 +99,8 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         "diverged": "DIVERGED: this copy is not a prefix of the bucket's log",
     }
     yield "store", status.url
+    if status.copy_of:
+        yield "copy of", f"{status.copy_of}, so it takes no writes"
     yield "checkout", status.path
     yield "state", states[status.state]
     yield "commit", status.commit
