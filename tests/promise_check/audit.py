@@ -13,6 +13,10 @@ def rows(state, key, is_prefix=True):
     return [[k, *state[k]] for k in keys]
 
 
+def is_in_bounds(txn, sum_before):
+    return "at_least" not in txn or txn["at_least"]["sum"] <= sum_before + txn["add"]["sum"] <= txn["at_most"]["sum"]
+
+
 def commit_of(call):
     return call.get("answer", {}).get("commit")
 
@@ -42,6 +46,7 @@ class Audit:
         self.by_op = grouped(calls, lambda call: call["op"])
         self.writes = {call["id"]: call for call in calls if call["op"] in WRITES}
         self.log, self.landed, self.changes, self.versions = {}, {}, {}, collections.defaultdict(list)
+        self.sums = []  # at each commit
         for check in (self.order, self.replay, self.endings, self.freshness, self.watches, self.leases, self.ledger):
             check()
 
@@ -64,7 +69,7 @@ class Audit:
                 self.require(not changes, "invented write", number, changes)
 
     def replay(self):
-        reads = grouped(self.answered("get", "scan"), commit_of)
+        reads = grouped(self.answered("get", "scan", "past"), commit_of)
         targets = {call["to"] for call in self.by_op["rewind"]}
         state, past, lineage = {}, {}, None
         for number in [0, *sorted(self.log)]:
@@ -78,10 +83,11 @@ class Audit:
                     self.versions[key].append((number, state.get(key, (None, 0))[1]))
             elif write:
                 self.apply(state, number, write, logged)
+            self.sums.append(state.get("sum", (0, 0))[0])
             if number in targets:
                 past[number] = dict(state)
             for read in reads.pop(number, []):
-                expected = rows(state, read["key"], read["op"] == "scan")
+                expected = rows(state, read["key"], read["op"] != "get")
                 self.require(read["answer"]["rows"] == expected, "wrong read", read, expected)
                 self.require(lineage in (None, read["answer"]["lineage"]), "wrong lineage", read)
         self.require(not reads, "read of a commit that the log lacks", reads)
@@ -92,8 +98,16 @@ class Audit:
             self.require(state.get(key, (None, 0))[1] == version, "precondition ignored", write)
         if "seen" in write.get("answer", {}):
             self.require(write["answer"]["seen"] == rows(state, "t/"), "not serializable", write)
-        changes = txn["put"] | dict.fromkeys(txn.get("delete", []))
-        changes |= {key: state.get(key, (0, 0))[0] + amount for key, amount in txn.get("add", {}).items()}
+        doomed = {key for key in state if key.startswith(tuple(txn.get("delete_prefix", [])))}
+        totals = {key: state.get(key, (0, 0))[0] + amount for key, amount in txn.get("add", {}).items()}
+        changes = dict.fromkeys([*doomed, *txn.get("delete", [])]) | txn["put"] | totals
+        for key, fields in txn.get("patch", {}).items():
+            merged = (state[key][0] if key in state.keys() - doomed else {}) | fields
+            changes[key] = {name: value for name, value in merged.items() if value is not None}
+        self.require(is_in_bounds(txn, state.get("sum", (0, 0))[0]), "bound ignored", write)
+        told, deleted = write.get("answer", {}), sum(changes[key] is None for key in doomed)
+        self.require(told.get("totals", totals) == totals, "wrong total", write, totals)
+        self.require(told.get("deleted") in (None, deleted), "wrong count", write, deleted)
         self.require(logged == changes, "wrong changes", write, logged)
         self.changes[number] = changes
         for key, value in changes.items():
@@ -139,6 +153,8 @@ class Audit:
                 self.require(self.could_conflict(write, anyone.by(write["called"])), "groundless conflict", write)
 
     def could_conflict(self, write, since):
+        if not all(is_in_bounds(write["txn"], before) for before in self.sums[since:]):
+            return True
         for key, version in write["txn"].get("expect", {}).items():
             history = [(0, 0), *self.versions[key]]
             start = bisect.bisect_right(history, (since, float("inf"))) - 1

@@ -11,7 +11,7 @@ import traceback
 import uuid
 from pathlib import Path
 
-from promise_check.drivers import TIMEOUT_S, Async, Blocking, Command, CommandError, place
+from promise_check.drivers import TIMEOUT_S, Async, Blocking, Command, CommandError, place, shown
 
 import bucketlog
 
@@ -59,6 +59,12 @@ class Client:
             txn["delete"] = list({self.key()} - {key})
         if draw() < 0.5:
             txn["add"] = {"sum": self.random.randint(-5, 9)}
+            if draw() < 0.3:
+                txn |= {"at_least": {"sum": -20}, "at_most": {"sum": 20 + self.latest // 2}}
+        if draw() < 0.2:
+            txn["patch"] = {"last/patched": {self.random.choice("abc"): self.random.choice([None, id])}}
+        if draw() < 0.05:
+            txn["delete_prefix"] = [self.random.choice(["last/1", "last/p"])]
         if draw() < 0.04:
             txn["submit"] = [{"name": self.random.choice(["inline", "child", "once"]), "id": id}]
         if draw() < 0.01:
@@ -134,7 +140,11 @@ class Client:
             put = {f"bulk/{n}": [id, PADDING] for n in range(self.random.choice([2, 60]))} | {self.key(): id}
             with self.calling("import", id, txn={"put": put}) as answer:
                 answer.update(driver.load(put, id))
-        elif draw < 0.7:
+        elif draw < 0.6 and self.latest:
+            with self.calling("past", key="k/") as answer:
+                scan = driver.db.scan("k/", at=max(0, self.latest - self.random.randrange(40)))
+                answer.update(shown(scan, scan))
+        elif draw < 0.75:
             with self.calling("snapshot"):
                 driver.db.snapshot()
         elif self.archive(driver):

@@ -40,6 +40,10 @@ def place(answer):
     return {"commit": answer.commit, "lineage": answer.lineage}
 
 
+def effects(saved):
+    return {**place(saved), "totals": saved.totals, "deleted": saved.deleted}
+
+
 def shown(answer, records):
     return {**place(answer), "rows": [[r.key, r.value, r.version] for r in records if r.exists]}
 
@@ -63,7 +67,7 @@ class Blocking:
         self.db = bucketlog.open(path, max_staleness=staleness, timeout=TIMEOUT_S)
 
     def write(self, **txn):
-        return place(self.db.commit(**txn))
+        return effects(self.db.commit(**txn))
 
     def transact(self, key, message):
         seen = []
@@ -121,7 +125,7 @@ class Async:
         return asyncio.run_coroutine_threadsafe(run(), self.loop).result()
 
     def write(self, **txn):
-        return place(self._wait(lambda: self.db.commit(**txn)))
+        return effects(self._wait(lambda: self.db.commit(**txn)))
 
     def transact(self, key, message):
         seen = []

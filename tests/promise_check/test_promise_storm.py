@@ -48,6 +48,9 @@ def require_that_lies_are_caught(calls, jobs):
         del call["answer"]
         call["error"] = "Unavailable"
 
+    def miscount(call):
+        call["answer"]["totals"] = {"sum": 0.5}
+
     def invent(call):
         call["answer"]["rows"].append(["ghost", 1, 1])
 
@@ -62,6 +65,7 @@ def require_that_lies_are_caught(calls, jobs):
         ("write", lose, "saved write lost"),
         ("write", refuse, "refused write applied"),
         ("write", zombie, "zombie write"),
+        ("write", miscount, "wrong total"),
         ("scan", invent, "wrong read"),
         ("scan", delay, "stale read"),
     ]

@@ -1,0 +1,188 @@
+"""What the manual promises of jobs, schedules, fences, and changes that need no read."""
+
+import json
+import signal
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import pytest
+from promise_check.world import COMMAND, IS_LARGE, send, until
+
+import bucketlog
+from bucketlog_lab.store import Fault
+
+large_only = pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
+UNTIL_GO = "until [ -e ../go ]; do echo >> ../ticks; sleep 0.05; done"
+
+
+def define(world, checkout, script, **settings):
+    world.run(checkout, "join", world.url)
+    lines = [f"{name} = {json.dumps(value)}" for name, value in {"command": ["sh", "-c", script], **settings}.items()]
+    (world.folder / checkout / "bucketlog.toml").write_text("\n".join(["[jobs.task]", *lines]))
+
+
+def lines_in(path):
+    return path.read_text().count("\n") if path.exists() else 0
+
+
+def outcomes(world, id):
+    return [attempt["outcome"] for attempt in world.one("a", "job", "show", id)["attempts"]]
+
+
+@large_only
+@pytest.mark.parametrize("kind", ["slow_down", "hang"])
+@pytest.mark.parametrize("rival_is_new", [False, True])
+def test_an_outage_freezes_a_job_and_does_not_repeat_it(world, kind, rival_is_new):
+    for name in "ab":
+        define(world, name, f"""echo >> ../starts; {UNTIL_GO}; echo '{{"add": {{"n": 1}}}}' > $BUCKETLOG_RESULT""")
+    world.run("a", "job", "submit", "task", "--id", "one")
+    world.start_command("a", "work", "--ttl", 5)
+    ticks = world.folder / "ticks"
+    until(ticks.exists)
+    if not rival_is_new:
+        world.start_command("b", "work", "--ttl", 5)
+        time.sleep(3)
+    world.store.set_faults([Fault(kind)])
+    time.sleep(6)
+    frozen_at = lines_in(ticks)
+    time.sleep(10)
+    assert lines_in(ticks) == frozen_at
+    world.store.clear_faults()
+    if rival_is_new:
+        world.start_command("b", "work", "--ttl", 5)
+    until(lambda: lines_in(ticks) > frozen_at)
+    (world.folder / "go").touch()
+    world.run("a", "job", "wait", "one")
+    assert (lines_in(world.folder / "starts"), outcomes(world, "one")) == (1, ["done"])
+    assert world.one("a", "get", "n")["value"] == 1
+
+
+@large_only
+def test_a_cancelled_job_saves_nothing_more_though_its_runner_is_paused(any_world):
+    world = any_world
+    define(world, "b", f"trap '' TERM; while :; do {COMMAND} add n; echo $? >> ../statuses; done")
+    world.run("a", "job", "submit", "task", "--id", "one")
+    runner, statuses = world.start_command("b", "work"), world.folder / "statuses"
+    until(statuses.exists)
+    runner.send_signal(signal.SIGSTOP)
+    world.run("a", "job", "cancel", "one")
+    saved, tries = world.one("a", "get", "n"), lines_in(statuses)
+    until(lambda: lines_in(statuses) > tries + 2)
+    assert world.one("a", "get", "n")["version"] == saved["version"]
+    assert statuses.read_text().split()[-1] == "6"
+
+
+@large_only
+def test_a_runner_without_the_script_leaves_its_jobs_to_others(world):
+    for name in "bc":
+        world.run(name, "join", world.url)
+        (world.folder / name / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["sh", "task.sh"]\nattempts = 1')
+    (world.folder / "c/task.sh").write_text("echo $BUCKETLOG_JOB_ID >> ../starts")
+    world.run("a", "txn", stdin=json.dumps({"submit": [{"name": "task", "id": str(n)} for n in range(30)]}))
+    world.run("b", "doctor", code=1)
+    world.run("b", "work", "--until-idle", code=1)
+    world.start_command("b", "work")
+    world.run("c", "work", "--until-idle", "-j", 3)
+    assert sorted(map(int, (world.folder / "starts").read_text().split())) == list(range(30))
+    assert {(job["state"], len(job["attempts"])) for job in world.lines("a", "job", "list")} == {("done", 1)}
+
+
+@large_only
+def test_output_stays_with_its_runner_in_a_private_checkout(world):
+    define(world, "b", "echo hunter$((1 + 1)); exit 1")
+    world.run("a", "job", "submit", "task", "--id", "one")
+    world.start_command("b", "work", "--until-idle").communicate(timeout=90)
+    assert "hunter2" in world.run("b", "job", "show", "one").stdout
+    for words in ["job", "show", "one"], ["log", "--system", "--json"]:
+        assert "hunter2" not in world.run("a", *words).stdout
+    assert stat.S_IMODE((world.folder / "b/.bucketlog").stat().st_mode) & 0o077 == 0
+
+
+@large_only
+def test_a_name_has_one_schedule_whatever_the_files_say(world):
+    script, slots = "echo $BUCKETLOG_JOB_ID $BUCKETLOG_JOB_ARGS >> ../slots", world.folder / "slots"
+    define(world, "a", script, schedule="*/2 * * * * *", args="new")
+    define(world, "b", script, schedule="* * * * * *", args="old")
+    world.run("a", "schedule", "apply")
+    runners = [world.start_command(name, "work") for name in "ba"]
+    until(lambda: lines_in(slots) >= 4)
+    world.run("a", "schedule", "pause", "task")
+    submitted = len(world.lines("a", "job", "list"))
+    time.sleep(5)
+    assert len(world.lines("a", "job", "list")) == submitted
+    for runner in runners:
+        send(runner, signal.SIGTERM)
+        runner.wait(30)
+    ran = [line.split() for line in slots.read_text().splitlines()]
+    assert len(dict(ran)) == len(ran) == submitted
+    assert {(int(id[-3:-1]) % 2, args) for id, args in ran} == {(0, '"new"')}
+
+
+@large_only
+def test_a_rewind_cancels_the_job_that_came_with_undone_records(world):
+    before = world.one("a", "put", "k", 1)["commit"]
+    world.run("a", "txn", stdin=json.dumps({"put": {"k": 2}, "submit": [{"name": "task", "id": "undone"}]}))
+    world.run("a", "job", "submit", "task", "--id", "alone")
+    world.run("a", "rewind", "--to", before, "--yes")
+    assert {job["id"]: job["state"] for job in world.lines("a", "job", "list")} == {
+        "undone": "cancelled",
+        "alone": "pending",
+    }
+
+
+def test_racing_withdrawals_never_overdraw_and_racing_patches_all_stay(any_world):
+    world, count = any_world, 8 if IS_LARGE else 3
+    world.run("a", "put", "balance", 3 * count + 0.3)
+
+    def spend(number):
+        bucketlog.join(world.url, path := world.folder / str(number))
+        totals = []
+        with bucketlog.open(path) as db:
+            db.patch("profile", {str(number): True})
+            with pytest.raises(bucketlog.Conflict):
+                while True:
+                    totals.append(db.commit(add={"balance": -1}, at_least={"balance": 0}).totals["balance"])
+        return totals
+
+    with ThreadPoolExecutor(count) as pool:
+        totals = [Decimal(str(total)) for totals in pool.map(spend, range(count)) for total in totals]
+    assert sorted(totals) == [n + Decimal("0.3") for n in range(3 * count)]
+    assert world.one("a", "get", "profile")["value"] == {str(number): True for number in range(count)}
+    world.run("a", "add", "balance", -1, "--at-least", 0, code=4)
+
+
+@large_only
+@pytest.mark.parametrize("records", [5, 5000])
+def test_a_deleted_prefix_can_be_seen_and_reverted(any_world, records):
+    world = any_world
+    world.run("b", "join", world.url)
+    world.run("a", "txn", stdin=json.dumps({"put": {f"p/{n}": n for n in range(records)} | {"p": "spared"}}))
+    exported = world.run("a", "export").stdout
+    mistake = world.one("a", "txn", stdin='{"delete_prefix": ["p/"]}')
+    assert (mistake["deleted"], len(world.lines("b", "scan"))) == (records, 1)
+    assert world.run("b", "export", "--at", mistake["commit"] - 1).stdout == exported
+    assert sorted(line["old_value"] for line in world.lines("b", "show", mistake["commit"])) == list(range(records))
+    world.run("a", "put", "p/1", '"later"')
+    world.run("b", "revert", mistake["commit"], code=4)
+    world.run("b", "revert", mistake["commit"], "--skip-changed")
+    expected = {f"p/{n}": n for n in range(records)} | {"p/1": "later"}
+    assert {line["key"]: line["value"] for line in world.lines("a", "scan", "p/")} == expected
+
+
+@large_only
+def test_nothing_is_rounded_or_dropped_in_silence(world):
+    world.run("a", "put", "n", "12345678901234567890.12")
+    world.run("a", "add", "n", "0.01")
+    assert world.run("a", "get", "n").stdout == "12345678901234567890.13\n"
+    world.run("a", "put", "k", "-", "--string", code=2)
+    world.run("a", "gc", "--keep-history", 3, code=2)
+    world.run("a", "import", "-", "--format", "csv", "--key", "id", stdin="id,n\nr,1\nr,2\n", code=2)
+    table = 'id\tname\nr1\t"Heavy duty shelf\nr2\tBolt\nr3\tRail 36"\n'
+    world.run("a", "import", "-", "--format", "tsv", "--key", "id", stdin=table)
+    assert [line["value"]["name"] for line in world.lines("a", "scan", "r")] == [
+        '"Heavy duty shelf',
+        "Bolt",
+        'Rail 36"',
+    ]
