@@ -179,3 +179,9 @@ def test_a_scanned_range_that_was_judged_ahead_conflicts_with_any_later_change_i
     judgement.note_changes([changed])
     draft, _ = judgement.build(proposed(request), late, late.position(2), RecentRounds(START), INDEX)
     assert (draft.verdicts, draft.notes[0].key) == ([verdict], b"p/" if verdict else None)
+
+
+def test_a_prefix_takes_no_other_key_of_its_round_and_counts_each_record_once():
+    earlier = {"put": {"q": 1, "p/both": 2}, "delete": ["p/gone"]}
+    outcome = judged({"p/both": 1, "p/gone": 1}, earlier, {"delete_prefix": ["p/"]}, most_prefixed=1)
+    assert outcome == ([None, None], {"q": 1})
