@@ -2,13 +2,12 @@
 
 import os
 import secrets
+import socket
 import subprocess
 import uuid
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 from minio_server import Minio, create_bucket_when_up
-
-from bucketlog_lab.store.server.ports import bound_socket
 
 CEPH_CONFIG = """
 [global]
@@ -43,8 +42,13 @@ rgw frontends = beast endpoint=127.0.0.1:{port}
 
 
 def free_ports(count):
-    with ExitStack() as stack:
-        return [stack.enter_context(bound_socket("127.0.0.1", 0, shared=False)).getsockname()[1] for _ in range(count)]
+    """From below the kernel's own range: these servers bind seconds later, when a client might have been given one."""
+    ports = []
+    while len(ports) < count:
+        with suppress(OSError), socket.socket() as trial:
+            trial.bind(("127.0.0.1", port := 15_000 + secrets.randbelow(15_000)))
+            ports += [] if port in ports else [port]
+    return ports
 
 
 @contextmanager

@@ -202,3 +202,14 @@ async def test_a_copy_takes_only_its_origins_encryption_unless_it_has_traits(sto
     copy.traits.origin = origin.traits
     assert await copy.traits.get(30) == expected
     await asyncio.gather(origin.close(), copy.close())
+
+
+def test_a_backup_and_a_moved_store_are_encrypted_as_their_origin(store, url, folders):
+    store.set_faults([Fault("require_sse")])
+    paths = checkouts(f"{url}/first", folders, 2, sse="AES256")
+    with bucketlog.open(paths[0]) as db:
+        db.backup(f"{url}/backup")
+        db.move(f"{url}/second")
+    race(paths, 2)
+    assert store.fired() == [0]
+    assert store.read(f"{url}/backup/traits") == store.read(f"{url}/second/traits") == b'{"sse":"AES256"}'

@@ -120,7 +120,8 @@ def test_a_runners_own_trouble_starts_nothing(stage, monkeypatch, trouble):
 
 
 def test_a_command_inherits_nothing_of_the_watchdogs(stage):
-    script = "exec > seen; ls /proc/$$/fd; grep -E 'SigIgn|SigBlk' /proc/$$/status"
+    # The last is an exec, since a shell blocks every signal for a moment when it starts a child.
+    script = "exec > seen; ls /proc/$$/fd; exec grep -E 'SigIgn|SigBlk' /proc/$$/status"
     subprocess.run(["sh", "-c", script], cwd=stage.folder, check=True)
     plain = stage.read("seen")
     assert run_job(stage, ["sh", "-c", script]) == 0
