@@ -10,9 +10,9 @@ import pytest
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
-from bucketlog.protocol import names
+from bucketlog.protocol import frames, names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.frames import Draft
+from bucketlog.protocol.frames import Draft, attachment_writes
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.protocol.proposals import decode_post
 from bucketlog.tuning import Tuning
@@ -336,3 +336,19 @@ async def test_only_whole_sums_are_left_to_a_first_release_combiner_that_cannot_
             await asyncio.sleep(0.05)
         posts = [decode_post(at.store_id, world.bucket.read(key)) for key in world.bucket.keys(names.inbox_shard(0))]
         assert posts and any(post.proposals for post in posts) == is_offered
+
+
+@virtual
+async def test_writers_beside_a_large_commit_need_not_open_it_and_still_read_it_rightly(monkeypatch):
+    with s3_world(Tuning(large_keys=20, attachment_bytes=100)) as world:
+        large, other = await start(world, "large", follow=False), await start(world, "other", follow=False)
+        await large.db.commit(put={f"large/{n}": n for n in range(5000)})
+        opened = []
+        monkeypatch.setattr(frames, "attachment_writes", lambda data: opened.append(1) or attachment_writes(data))
+        for n in range(10):
+            await other.db.commit(add={"small": 1}, expect={f"small/{n}": 0})
+        assert not opened
+        assert (await other.db.commit(add={"large/4999": 1})).totals == {"large/4999": 5000}
+        await large.db.commit(put={"text": "x" * 200}, submit=[{"name": "job", "id": "attached"}])
+        await other.db.sync()
+        assert (await other.db.jobs.show("attached")).state == "pending"

@@ -121,7 +121,9 @@ class LazyLayer:
             opened, changes = self._opened
             if frame is not opened:
                 is_likely = frame.may_change_under(key)  # in a large round, many marks match by chance
-                if not self._affords(_OPENING_COST + frame.change_count // (2 if is_likely else 8)):
+                if not self._affords(
+                    _OPENING_COST + (frame.change_count // 2 if is_likely else frame.inline_weight // 8)
+                ):
                     return self.indexed().find(key)
                 if not is_likely:
                     continue
@@ -138,7 +140,7 @@ class LazyLayer:
         rounds, prefix = self.contents, shared_prefix(start, end)
         if isinstance(rounds, Rounds) and prefix:
             frames = [frame for frame in rounds.frames if start < SYSTEM or frame.may_change_system]
-            if self._affords(len(rounds.frames) + _price_of(frames) // 4):
+            if self._affords(len(rounds.frames) + sum(frame.inline_weight + _OPENING_COST for frame in frames) // 4):
                 frames = [frame for frame in frames if frame.may_change_under(prefix)]
                 if self._affords(_price_of(frames)):
                     changes = Rounds(frames, rounds.attachments).changes()

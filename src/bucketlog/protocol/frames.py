@@ -20,7 +20,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import Kind, compress, expand, expanded_size, pack, unpack, unwrap, wrap
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import SYSTEM, Changes, Writes
+from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
 
 ID_BYTES: Final = 16
 _CHAIN_BYTES: Final = 16
@@ -31,6 +31,7 @@ _HAS_ATTACHMENTS: Final = 2
 _MARKED: Final = 4  # the body holds every change, and the frame ends with a `key_mark` for each
 _NO_SYSTEM_KEYS: Final = 8
 _MARK_BYTES: Final = 2
+_TYPICAL_CHANGE_BYTES: Final = 64
 
 
 class Verdict(enum.IntEnum):
@@ -155,8 +156,26 @@ class Frame(Struct, frozen=True, gc=False):
         return not self.flags & _NO_SYSTEM_KEYS
 
     def may_change_under(self, prefix: bytes) -> bool:
-        """False if it certainly leaves alone the keys with this prefix. It expands the body, but decodes nothing."""
-        return self.has_attachments or prefix in expand(self._compressed_body())
+        """False if it certainly leaves alone the keys with this prefix. It opens no attachment."""
+        return prefix in expand(self._compressed_body()) or (self.has_attachments and self._may_attach_under(prefix))
+
+    def _may_attach_under(self, prefix: bytes) -> bool:
+        outlines = [note.outline for _, note in self.commit_notes() if note.attachment]
+        known = [outline for outline in outlines if outline]
+        if len(known) < len(outlines):
+            return True
+        if prefix >= SYSTEM:  # outlines count only users' keys
+            return self.change_count > len(self._body().changes.keys) + sum(outline.count for outline in known)
+        return any(outline.keys.may_reach(prefix, prefix_end(prefix)) for outline in known)
+
+    @property
+    def inline_weight(self) -> int:
+        """About how many changes it holds, apart from its attachments'."""
+        return (
+            min(self.change_count, self.expanded_bytes // _TYPICAL_CHANGE_BYTES)
+            if self.has_attachments
+            else self.change_count
+        )
 
     def notes(self) -> list[Note]:
         notes = unpack(bytes(self._body().notes), list[Note])
