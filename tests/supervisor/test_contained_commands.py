@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -153,15 +154,20 @@ def test_processes_that_left_the_group_are_warned_and_dead_before_a_takeover(sta
     assert all(stage.has(f"{name}.got") for name in ESCAPES)
 
 
+def tripwire_ends(keeper):
+    """Each process group that the keeper has noticed takes two descriptors that signal it."""
+    with suppress(FileNotFoundError):  # it opens and closes others as it looks
+        return sum("020001" in path.read_text() for path in Path(f"/proc/{keeper}/fdinfo").iterdir())
+    return 0
+
+
 @pytest.mark.parametrize("under", ["lock", "work"])
 def test_a_command_dies_with_its_holder_and_watchdog(stage, under):
     script = f"echo $$ > top.pid; {ESCAPE_ALL} wait"
     holder = stage.lock(script) if under == "lock" else start_runner(stage, script)
     stage.see_ticking(*ESCAPES)
     keeper = parent_of(stage.pid("top"))
-    # Each process group that the keeper has noticed takes two descriptors that signal it.
-    owned = lambda: sum("020001" in path.read_text() for path in Path(f"/proc/{keeper}/fdinfo").iterdir())  # noqa: E731
-    until(lambda: owned() >= len(ESCAPES))
+    until(lambda: tripwire_ends(keeper) >= len(ESCAPES))
     kill_everything_above(stage.pid("top"), holder)
     stage.see_dead("top", *ESCAPES)
 
@@ -182,7 +188,7 @@ def test_no_step_of_a_paused_runners_job_acts_beside_the_next_attempt(stage):
 
 
 def sentinel_of(keeper):
-    """It reads a pipe that the keeper writes."""
+    """It reads a pipe that the keeper writes. The keeper must be stopped or idle."""
     held = {os.readlink(path) for path in Path(f"/proc/{keeper}/fd").iterdir()}
     siblings = Path(f"/proc/{(watchdog := parent_of(keeper))}/task/{watchdog}/children").read_text().split()
     [sentinel] = [int(pid) for pid in siblings if int(pid) != keeper and os.readlink(f"/proc/{pid}/fd/0") in held]
@@ -212,6 +218,7 @@ def test_the_next_command_kills_what_outlived_even_the_sentinel_and_nothing_else
     other = stage.lock("sh tick other", name="other")
     holder = stage.lock(f"echo $$ > top.pid; {UNTIL_GO}; setsid sh -c 'env -i /bin/sh tick bare & sh tick late'")
     os.kill(keeper := parent_of(stage.pid("top")), signal.SIGSTOP)
+    until(lambda: is_stopped(keeper))
     os.kill(sentinel_of(keeper), signal.SIGKILL)
     stage.see_ticking("other")
     (stage.folder / "go").touch()
@@ -229,15 +236,14 @@ def test_the_next_command_kills_what_outlived_even_the_sentinel_and_nothing_else
 
 
 def test_commands_in_a_row_share_a_keeper_that_keeps_nothing_of_them(stage):
-    script = "echo $PPID $(ls /proc/$PPID/fd | wc -l) > seen; setsid sleep 600 & exit $0"
+    script = "echo $PPID > keeper; setsid sleep 600 & exit $0"
     seen = []
     for status in range(5):
         assert run_job(stage, ["sh", "-c", script, str(status)]) == status
         with pytest.raises(errors.CannotStart):
             run_job(stage, ["no-such-program"])
-        seen.append(stage.read("seen").split())
-    [keeper] = {int(pid) for pid, _ in seen}
-    assert min(int(count) for _, count in seen[2:]) <= int(seen[0][1])  # a look may add a tripwire
+        seen.append((keeper := int(stage.read("keeper")), len(os.listdir(f"/proc/{keeper}/fd"))))
+    assert seen == seen[:1] * 5
     assert Path(f"/proc/{keeper}/task/{keeper}/children").read_text() == ""
     sentinel = sentinel_of(keeper)
     commands.watchdog.dismiss()

@@ -12,9 +12,10 @@ from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView, naming_writes
-from bucketlog.errors import Conflict, InvalidInput
+from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
+from bucketlog.protocol.proposals import Request
 
 if TYPE_CHECKING:
     from datetime import datetime
@@ -54,16 +55,17 @@ class AsyncJobLedger:
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
         jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
         [id] = jobs
-        max_staleness: float | None = self._database._max_staleness or 0
-        while (request := await submissions.dated_addition(checkout, jobs, max_staleness)).expect:
-            try:
-                saved = await checkout.commit(replace(request, message=f"submit job {id}"), ambient_fences(checkout))
-            except Conflict:
-                max_staleness = 0
-            else:
-                written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
-                entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
-                return replace(entry.show(checkout.client.time()), created=True)
+        request = await submissions.dated_addition(checkout, jobs, self._database._max_staleness or 0)
+
+        def plan(view: LocalView) -> Request | None:
+            nonlocal request
+            request = submissions.adding(view, jobs)
+            return replace(request, message=f"submit job {id}") if request.expect else None
+
+        if request.expect and (saved := await checkout.update(plan, ambient_fences(checkout), max_staleness_s=None)):
+            written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
+            entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
+            return replace(entry.show(checkout.client.time()), created=True)
         # It may be pruned between the two reads.
         return await self._load(id) or await self.submit(
             name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when

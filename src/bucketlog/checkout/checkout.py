@@ -270,7 +270,10 @@ class Checkout:
             borrowing_writes.pop(write, None)
 
     async def update(
-        self, plan: Callable[[LocalView], Request | None], fences: Sequence[Fence] = (), max_staleness_s: float = 0
+        self,
+        plan: Callable[[LocalView], Request | None],
+        fences: Sequence[Fence] = (),
+        max_staleness_s: float | None = 0,
     ) -> Decision | None:
         """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again."""
         give_up_at = self.env.now() + self.timeout_s

@@ -279,7 +279,7 @@ class Sweeper:
             return grants.closing(grant, self._on_expiry(view, grant) if self._on_expiry else None)
 
         with suppress(LeaseLost):  # another sweeper closed it first
-            if await self._checkout.update(closing, max_staleness_s=math.inf):
+            if await self._checkout.update(closing, max_staleness_s=None):
                 logger.info("%s expired: %s stopped renewing it", grants.describe(grant.name), grant.holder)
         if not await self._checkout.read(grant.is_open, None):
             self._closed.append(grant.heartbeat)
