@@ -69,16 +69,18 @@ nothing while all are on time. With 40 jobs and a second runner watching, on rea
 Holders get through that easily, since they try about 45 times before a deadline. But the watcher's requests backed off
 to 4 s like any others, so eight failures in a row passed for an outage. Only shortening the pauses was not tried: it would
 also let a watcher through at 80%, where a large fleet's holders begin to lose leases. So the test now goes on, about
-eight times a second, until successes have made up for the failures at one for two. That ends at once below two thirds,
-and lasts above. *Wrong guess:* that the test was the whole cause. Most false outages came from the listing.
+ten times a second, until successes have made up for the failures at one for 2.5. That ends soon below 71%, and lasts
+above. At one for two, chance still made a false outage in about one run in 75. *Wrong guess:* that the test was the whole cause. Most false outages came from the listing.
 
 In virtual time on the `s3` profile, with one dead holder at TTL 30 s and 60 seeds a cell:
 
-| The watchers' requests that fail | Watchers | Before | The new test | Also quick retries of listings and revocations (chosen) |
+| The watchers' requests that fail | Watchers | Before | The new test, at one for two | At one for 2.5, with quick retries of listings and revocations (chosen) |
 |---|---|---|---|---|
-| Half: takeover at p90, and at worst | 1 | 74 s, 109 s | 49 s, 92 s | 36 s, 44 s |
-| | 3 | 33 s, 39 s | 33 s, 35 s | 32 s, 34 s |
-| 80% of writes: runs that did not hold back | 3 | 25 | 2 | 1 |
+| Half: takeover at p90, and at worst | 1 | 74 s, 109 s | 49 s, 92 s | 36 s, 47 s |
+| | 3 | 33 s, 39 s | 33 s, 35 s | 31 s, 34 s |
+| 80% of writes: runs that did not hold back | 3 | 25 | 2 | 3 |
+
+With one watcher, 3 takeovers of 400 took over 45 s.
 
 ## Ten thousand leases in one process
 

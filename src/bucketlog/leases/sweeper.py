@@ -29,7 +29,8 @@ _SHORTEST_REPRIEVE_S: Final = 15.0
 _AFTER_A_RETURN_S: Final = 10.0  # while holders are still coming back, the rest are waited for
 _LONGEST_RETURN_S: Final = 300.0
 _TICK_S: Final = 0.25
-_TEST_PAUSE_S: Final = 0.1
+_TEST_PAUSE_S: Final = 0.05
+_FAILURES_PER_SUCCESS: Final = 2.5
 _MOST_OWED: Final = 12
 
 
@@ -132,9 +133,9 @@ class Reprieve:
             await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
 
     async def _until_reliable(self, works: Callable[[], Awaitable[bool]]) -> None:
-        """A success makes up for two failures. So it soon ends if holders get through, and lasts if most tries fail."""
-        owed, deadline = 0, Deadline(self._env, self._checkout.timeout_s)
-        while (owed := owed - 2 if await works() else min(owed + 1, _MOST_OWED)) > 0:
+        """Until successes have made up for the failures: soon if holders get through, and late if over 71% fail."""
+        owed, deadline = 0.0, Deadline(self._env, self._checkout.timeout_s)
+        while (owed := owed - _FAILURES_PER_SUCCESS if await works() else min(owed + 1, _MOST_OWED)) > 0:
             if not deadline.left_s():
                 raise self._checkout.client.unavailable("test the bucket")
             await asyncio.sleep(self._env.random.uniform(0.5, 1) * _TEST_PAUSE_S)
