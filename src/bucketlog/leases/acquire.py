@@ -204,7 +204,7 @@ class _Contender:
         return self._has_met_holder and not self._checkout.client.was_denied
 
     async def _try(self, must_look: bool) -> HeldLease | None:
-        """None if the lease is free, but it is another's turn."""
+        """None if the lease looked free, but it is another's turn, or another was quicker."""
         checkout = self._checkout
         while True:
             self._is_unreadable = False
@@ -225,6 +225,7 @@ class _Contender:
             except Conflict as conflict:
                 if conflict.key not in (None, show_key(grants.lease_key(self._name)), show_key(RECOVERY)):
                     raise
+                return None
 
     def _read(self, view: LocalView) -> tuple[LocalView, Grant | None, int]:
         self.line.look(view)
