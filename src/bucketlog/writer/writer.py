@@ -137,7 +137,8 @@ class Writer:
             will_swap = not (replica.header and self._should_post(replica.header))
             if will_swap and (replica.header is None or self._may_keep_others_out()):
                 self._bell.overhear()
-            max_age_s = 0 if will_swap or not replica.header else self._poster.shared_poll_s(replica.header.combining)
+            header = None if will_swap or self._would_stamp_an_old_lineage() else replica.header
+            max_age_s = self._poster.shared_poll_s(header.combining) if header else 0
             if not await replica.poll(whole=will_swap, max_age_s=max_age_s):
                 await self._back_off()
                 return
