@@ -112,6 +112,9 @@ class Hand:
     async def submit(self, numbers: range) -> list[str]:
         jobs: list[Any] = [{"name": self.name, "id": f"{self.actor.run}-{n}", "args": n} for n in numbers]
         self.note("submit", f"{self.actor.run}-{numbers[0]}")
+        return await self.submit_all(jobs)
+
+    async def submit_all(self, jobs: list[Any]) -> list[str]:
         await self._insist(lambda: self.actor.db.commit(submit=jobs))
         return [str(job["id"]) for job in jobs]
 

@@ -144,6 +144,17 @@ class Due(_Event):
     job: str
 
 
+class Terms(_Event):
+    """The job waits for those in `after`, and at most `limit` of its group run at once, unless that is 0."""
+
+    job: str
+    after: list[str]
+    when: str
+    queue: str
+    group: str
+    limit: int
+
+
 class Scheduled(_Event):
     """From `began` to `at` a job had one slot a period. From `served_from` on, a runner was there for each."""
 
@@ -183,7 +194,7 @@ class Calm(_Event):
 
 
 _Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Raised | Held | JobEnded
-Event = _Answer | Due | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
+Event = _Answer | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
 
 _decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

@@ -9,6 +9,7 @@ from bucketlog_lab.checker.history import History, Violation
 from bucketlog_lab.checker.jobs import check_jobs
 from bucketlog_lab.checker.leases import check_leases
 from bucketlog_lab.checker.model import Model
+from bucketlog_lab.checker.pipelines import check_pipelines
 from bucketlog_lab.checker.reads import check_reads
 from bucketlog_lab.checker.writes import check_writes
 
@@ -54,6 +55,7 @@ def check(events: Iterable[Event], *, clock_error_s: float = 0.0, knows_troubles
     check_reads(history, model)
     check_leases(history)
     check_jobs(history, knows_troubles)
+    check_pipelines(history)
     return Report(history.violations, _count_endings(history))
 
 

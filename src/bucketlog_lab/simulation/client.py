@@ -39,6 +39,7 @@ class Stage:
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs
     retried_jobs: set[str] = field(default_factory=set)
+    pipeline_jobs: list[str] = field(default_factory=list)
     recorded: int | None = None  # events and requests when the run ended, before its tasks were unwound
     requested: int | None = None
 

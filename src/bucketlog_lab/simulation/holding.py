@@ -105,7 +105,7 @@ async def cancel_or_retry(client: Client) -> None:
             await jobs.retry(id)
 
 
-async def _do_job(client: Client, is_brief: bool) -> None:
+async def do_job(client: Client, is_brief: bool) -> None:
     rng = client.rng
     seconds, writes = rng.choice((0, 0.1) if is_brief else (0, 0.5, 2.5, 5)), rng.choice((0, 0, 0, 1, 4))
     try:
@@ -130,7 +130,7 @@ def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefi
             client.stage.fail("ran beside itself", f"a runner of {client.name} has two attempts at {job.id} under way")
         running.add(job.id)
         try:
-            await _do_job(client, bool(job.args and job.args.get("is_brief")))
+            await do_job(client, bool(job.args and job.args.get("is_brief")))
         finally:
             running.discard(job.id)
 

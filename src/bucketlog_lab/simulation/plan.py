@@ -54,6 +54,10 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "locks": (("hold lock",), ("stall a holder", "slow heartbeat then cut off", "unreadable heartbeats")),
     "jobs": (("work", "submit"), ("stall a holder", "crash", "doubtful writes")),
     "backlog": (("work", "submit backlog", "cancel or retry"), ("stall a holder", "crash", "doubtful writes")),
+    "pipelines": (
+        ("work on pipelines", "submit pipeline", "steer jobs"),
+        ("stall a holder", "crash", "doubtful writes", "pause"),
+    ),
     "undone jobs": (("work", "submit with records", "cancel or retry", "rewind"), ("pause",)),
     "crowd": (
         ("burst", "change of mind"),

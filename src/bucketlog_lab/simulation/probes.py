@@ -8,6 +8,7 @@ from unittest import mock
 
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.checkout.turns import Turn
+from bucketlog.jobs.chores import Chores
 from bucketlog.jobs.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
@@ -16,6 +17,7 @@ from bucketlog.writer.pending import PendingWrites
 
 _CALLS = {
     "job: next claim sought": (Runner, "_prepare_next"),
+    "job: holds left to the chore": (Chores, "undo_holds"),
     "local: run written": (tidy, "run_of"),
     "local: runs merged": (tidy, "merged_run"),
     "local: folded": (tidy, "fold"),

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import traceback
 from collections import Counter
 from collections.abc import Collection, Iterator
@@ -17,9 +18,9 @@ from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog.writer import pacing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
-from bucketlog_lab.simulation import holding, records, schedules, upkeep
+from bucketlog_lab.simulation import holding, pipelines, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
-from bucketlog_lab.simulation.client import Client, Stage
+from bucketlog_lab.simulation.client import SECRET, Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
 from bucketlog_lab.simulation.faults import FAULTS, FaultPhase
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member
@@ -30,7 +31,7 @@ from bucketlog_lab.simulation.relocation import Relocator
 from bucketlog_lab.simulation.witness import Witness
 from bucketlog_lab.simulation.world import Node, World
 
-ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | schedules.ACTIVITIES | upkeep.ACTIVITIES
+ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | pipelines.ACTIVITIES | schedules.ACTIVITIES | upkeep.ACTIVITIES
 
 _BACKOFFS_END_S = 9.0
 _TIME_LIMIT_S = 2000.0
@@ -57,7 +58,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) ->
     ):
         stage = Stage(world)
         sharding = mock.patch.object(pacing, "_SHARDED_CROWD", plan.sharded_crowd)
-        with _logging_to(stage), counting(stage.reached), sharding:
+        with _logging_to(stage), counting(stage.reached), sharding, mock.patch.dict(os.environ, JOB_TOKEN=SECRET):
             try:
                 run(_faults_then_calm(stage, plan), limit_s=_TIME_LIMIT_S)
             except Stuck as error:
@@ -156,7 +157,11 @@ async def _audit(client: Client) -> None:
                 await records.add(client)
     if jobs := await client.node.db.jobs.list():
         definitions = holding.definitions(client) | schedules.definitions(client)
-        await client.node.db.work(definitions, ttl=3, concurrency=4, until_idle=True)
+        if any(job.name in pipelines.definitions(client) for job in jobs):
+            definitions |= pipelines.definitions(client)
+            await client.node.db.queues.resume(pipelines.QUEUE)
+        queues = ["default", pipelines.QUEUE]
+        await client.node.db.work(definitions, queues=queues, ttl=3, concurrency=4, until_idle=True)
         jobs = await client.node.db.jobs.list()
     for job in jobs:
         allowed = 0 if job.id in client.stage.retried_jobs else holding.ATTEMPTS.get(job.name, 0)

@@ -48,6 +48,8 @@ class Witness:
     def _on_write(self, place: VirtualBucket, key: str, body: bytes) -> None:
         if key != names.HEAD:
             self._stage.reached[f"written: {_folder(key)}"] += 1
+            if key.startswith("output/") and SECRET.encode() in body:
+                self._stage.fail("secret shared", f"{key} holds the value of a secret variable")
             return
         if not self._is_next_head(place, body):
             return

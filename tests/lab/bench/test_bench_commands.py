@@ -46,6 +46,7 @@ RUNS = {
     "gathered": "--puts 300",
     "many-leases": "--leases 20 --hold-s 0.1",
     "idle-start": "--checkouts 4 --jobs 2 --lead-in-s 0.5",
+    "pipeline": "--checkouts 4 --steps 1 --shards 2 --fan-ins 1 --shard-s 0.1 --lead-in-s 0.5",
     "midnight": "--checkouts 4 --jobs 3 --job-s 0.1 --lead-in-s 0.5 --notice-s 8",
     "held-leases": "--checkouts 3 --seconds 1 --lead-in-s 1",
     "herd": "--checkouts 3 --commits 100",

@@ -17,13 +17,16 @@ from bucketlog.copies.backup import Copier
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.revert import Revert
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import holds, keys, ledger
 from bucketlog.jobs import manage as management
 from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.attempt import LiveAttempt
 from bucketlog.jobs.custody import Custody
 from bucketlog.jobs.execution import Executor
+from bucketlog.jobs.hold_board import HoldBoard
+from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.manage import UndoneJobs
+from bucketlog.jobs.masking import Masker
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import LeaseDeadline
@@ -180,6 +183,70 @@ def a_cancel_leaves_the_fence_open(cancellation, entry, now):
 @plant(UndoneJobs, "note", breaks=["job outlived its rewind"], needs=["submit with records", "rewind"])
 def a_rewind_leaves_the_jobs(note, jobs, undone):
     pass
+
+
+# Pipelines
+
+_PIPELINES = ["work on pipelines", "submit pipeline"]
+
+
+@plant(HoldsEdit, "_count_down", breaks=["started before its dependencies"], needs=_PIPELINES)
+def the_first_dependency_to_end_releases_the_job(count_down, edit, id):
+    edit._changes[keys.unmet_key(id)] = None
+    edit._release(id)
+
+
+@plant(HoldsEdit, "request", breaks=["did not finish"], needs=_PIPELINES)
+def dependencies_that_end_together_each_leave_it_to_the_other(request, edit, **options):
+    return replace(request(edit, **options), at_least=[])
+
+
+@plant(HoldsEdit, "request", breaks=["over its limit"], needs=_PIPELINES)
+def a_permit_is_given_by_a_count_that_was_read_earlier(request, edit, **options):
+    return replace(request(edit, **options), at_most=[])
+
+
+@plant(
+    HoldsEdit,
+    "_has_ended",
+    breaks=["over its limit", "started before its dependencies"],
+    needs=[*_PIPELINES, "steer jobs"],
+)
+def a_cancelled_job_has_ended_while_its_code_runs(has_ended, edit, id, job):
+    return job.state != "pending"
+
+
+@plant(holds, "_objection", breaks=["started before its dependencies"], needs=_PIPELINES)
+def a_failed_dependency_counts_as_done(objection, id, job, when):
+    return None
+
+
+@plant(holds, "_objection", breaks=["groundless cancel"], needs=_PIPELINES)
+def a_failure_cancels_even_those_that_wait_for_any_end(objection, id, job, when):
+    return objection(id, job, "done")
+
+
+@plant(HoldBoard, "settle", breaks=["did not finish"], needs=[*_PIPELINES, "steer jobs"])
+def nobody_follows_up_a_job_that_the_first_release_ended(settle, board, read, now):
+    settle(board, read, now)
+    board.ended.clear()
+
+
+@plant(LiveAttempt, "claim", breaks=["started while paused"], needs=[*_PIPELINES, "steer runners"])
+def a_claim_trusts_that_its_queue_is_still_open(claim, attempt, *after):
+    attempt._expect = [(key, version) for key, version in attempt._expect if not key.startswith(keys.PAUSES)]
+    return claim(attempt, *after)
+
+
+@plant(holds, "leave_to_run", breaks=["over its limit"], needs=[*_PIPELINES, "stall a holder", "pause"])
+def a_lost_job_goes_on_without_its_permit(leave_to_run, state, id, name):
+    expect = leave_to_run(state, id, name)
+    return [] if expect is None and ledger.load(state, id).stored.state == "lost" else expect
+
+
+@plant(Masker, "feed", breaks=["secret shared"], needs=_PIPELINES)
+def output_is_shared_as_it_is(feed, masker, data, **options):
+    return data
 
 
 # Times

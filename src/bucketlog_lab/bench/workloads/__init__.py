@@ -23,6 +23,7 @@ WORKLOADS = {
     "herd": "800 checkouts, each 5,000 commits behind, catch up together",
     "jobs": "1,400 runners do 15,000 trivial jobs, with or without faults",
     "idle-start": "single jobs are submitted to an idle fleet",
+    "pipeline": "each job waits for the last, and then a report for 1,000 shards",
     "midnight": "1,500 scheduled jobs fall due at once",
     "ledger": "ten jobs are listed, and a runner starts, with a million in the ledger",
     "takeover": "runners die while they hold jobs",
