@@ -138,7 +138,8 @@ async def learn_time(checkout: Checkout) -> None:
             raise Unavailable("The bucket's dates keep changing, so nothing was written. Run `bucketlog doctor`.")
         times = [time for time, _ in dated_rounds(await checkout.head())]
         # The newest alone will not do, since a short spell of wrong dates may have gone into it.
-        older = max((time for time in times if time <= clock.time() - SETTLE_S), default=min(times))
+        long_ago = min(clock.time(), max(times)) - SETTLE_S
+        older = max((time for time in times if time <= long_ago), default=min(times))
         if clock.is_settled or all(abs(time - clock.time()) < doubt_s / 2 for time in (older, max(times))):
             return
         await asyncio.sleep(_CLOCK_CHECK_S)
