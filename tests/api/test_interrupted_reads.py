@@ -60,6 +60,30 @@ def test_an_interrupted_stream_skips_nothing(run, stream):
     assert interruptions and commits == list(range(1, 201))
 
 
+def test_a_database_stays_open_wherever_a_call_is_interrupted(run):
+    """A signal's handler can run after any call into C, so each of those is interrupted in turn."""
+    interruptions, last = run("""
+        import itertools
+        db.put("k", 1)
+
+        def interrupt(frame, event, _):
+            if event == "c_return" and next(returns) == chosen:
+                raise KeyboardInterrupt
+
+        for chosen in itertools.count():
+            returns = itertools.count()
+            try:
+                sys.setprofile(interrupt)
+                db.sync()
+                sys.setprofile(None)
+                break
+            except KeyboardInterrupt:
+                db.sync()
+        print(chosen, db.put("k", 2).commit)
+    """)
+    assert int(interruptions) > 5 and last == "2"
+
+
 @pytest.mark.parametrize("stream", ["watch", "oldest first", "newest first"])
 @pytest.mark.parametrize("trouble", ["cancelled", "outage"])
 @virtual

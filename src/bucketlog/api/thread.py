@@ -27,8 +27,10 @@ class LoopThread:
         self.loop = asyncio.new_event_loop()
         self._pid = os.getpid()
         self._is_closed = False
+        self._is_running = True  # not `Thread.is_alive`, which stays false once a signal has interrupted it
         self._starting, self._closing = threading.RLock(), threading.RLock()  # a signal handler may call in
-        self._thread = threading.Thread(target=self.loop.run_forever, name="bucketlog", daemon=True)
+        self._ended = threading.Event()  # not `is_alive`, which stays false once a signal has interrupted it
+        self._thread = threading.Thread(target=_run_loop, args=(self.loop, self._ended), name="bucketlog", daemon=True)
         self._thread.start()
 
     def run(self, work: Awaitable[T]) -> T:
@@ -71,7 +73,7 @@ class LoopThread:
         try:
             self._require_other_thread()
             with self._starting:
-                if self._is_closed or not self._thread.is_alive():
+                if self._is_closed or self._ended.is_set():
                     raise Error(CLOSED)
                 call.start(work)
         except Error:
@@ -93,7 +95,7 @@ class LoopThread:
     def _end(self) -> None:
         with self._starting:  # so that no call is left waiting on a loop that has stopped
             was_closed, self._is_closed = self._is_closed, True
-        if not was_closed and self._thread.is_alive():
+        if not was_closed and not self._ended.is_set():
             (call := _Call(self.loop)).start(_end_other_tasks())
             call.wait()
             self.loop.call_soon_threadsafe(self.loop.stop)
@@ -161,6 +163,13 @@ def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
     """Call a blocking caller's function on its own thread, to its end even if it is async."""
     result = function(argument)
     return asyncio.run(_await(result)) if inspect.iscoroutine(result) else result
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
+    try:
+        loop.run_forever()
+    finally:
+        ended.set()
 
 
 async def _await(work: Awaitable[T]) -> T:
