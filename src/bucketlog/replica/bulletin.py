@@ -32,6 +32,7 @@ T = TypeVar("T")
 _KEPT_BYTES: Final = 48 << 10  # of older rounds, for a process that has not looked for a while,
 _KEPT_POSTS: Final = 3  # or this many times what is being added
 _MOST_BYTES: Final = 8 << 20
+_WAKING_CROWD, _CROWDED_WAKE_S = 100, 0.25
 _RACING_S: Final = 2.0  # newer news may be replaced after this long, since the bucket may have been rolled back
 
 
@@ -41,6 +42,8 @@ class News(Struct, frozen=True, array_like=True, gc=False):
     sent_at: float
     sent_wall: float
     heard_at: float
+    woke_at: float  # when the others were last woken,
+    woke_round: int  # and for which round
     frames: bytes  # as in `head`: the newest first, and the last may be cut short
 
     def confirmation(self) -> Confirmation:
@@ -104,9 +107,14 @@ class Bulletin:
                 frames, older = added, old.frames
         newer = b"".join([frame.data for frame in reversed(frames)])
         kept = (newer + older)[: min(_MOST_BYTES, max(_KEPT_BYTES, _KEPT_POSTS * len(newer)))] if newer else older
-        news = News(header, confirmation.etag, confirmation.sent_at, confirmation.sent_wall, now, kept)
+        woke = (old.woke_at, old.woke_round) if old else (-math.inf, -1)
+        # A crowd's writers look for their own verdicts, and would wake everyone for each of a dozen rounds a second.
+        is_too_soon = header.combining.crowd >= _WAKING_CROWD and now - woke[0] < _CROWDED_WAKE_S
+        if wakes := woke[1] != position.round and not is_too_soon:
+            woke = now, position.round
+        news = News(header, confirmation.etag, confirmation.sent_at, confirmation.sent_wall, now, *woke, kept)
         self.can_post = self._files.write(self._news, pack(news))
-        if self.can_post and not (old and old.header.position == position):
+        if self.can_post and wakes:
             self._wakeups.wake_others()
 
     def rota(self) -> Rota:

@@ -307,7 +307,7 @@ def empty_view(checkout):
 # A machine's cache
 
 
-@plant(Bulletin, "news", breaks=["stale read"], needs=["put", "get", "whole outage"])
+@plant(Bulletin, "news", breaks=["stale read"], needs=["put", "get", "scan", "cut off"])
 def news_is_dated_when_it_is_read(news, bulletin):
     found, env = news(bulletin), bulletin._env
     return found and replace(found, sent_at=env.now(), sent_wall=env.wall_time())
