@@ -77,3 +77,27 @@ async def test_a_fast_writer_does_not_upload_hundreds_of_rounds_with_each():
         for number in range(2000):
             await writer.db.put(f"k{number}", random.randbytes(200).hex())
         assert world.bucket.bytes["PUT"] < 90 * log_bytes(world)
+
+
+@pytest.mark.parametrize(("undone", "is_busy"), [(3, False), (3, True), (30_000, False)])
+@virtual
+async def test_a_small_rewind_costs_a_follower_what_it_changed(undone, is_busy):
+    with World(tuning=Tuning(upkeep_check_s=1e6)) as world:
+        writer, random = await world.start("writer", follow=False), Random(0)
+        await writer.db.commit(put={f"k{n}": random.randbytes(100).hex() for n in range(20_000)})
+        size = (await writer.db.snapshot()).size
+        good = await writer.db.put("k7", "since the snapshot")
+        follower, other = await world.start("follower", follow=False), await world.start("other", follow=False)
+        before = [(record.key, record.value, record.version) async for record in await writer.db.scan()]
+        await writer.db.commit(put={f"k{7 * n}": "wrong" for n in range(undone)} | {"new": 1}, delete=["k1"])
+        await follower.db.sync()
+        sizes, writer.env.offload_s = count_downloads(follower), 0.1
+        rewinding = writer.spawn(writer.db.rewind(good.commit))
+        for number in range(4 * is_busy):
+            await asyncio.sleep(0.08)
+            await other.db.put(f"k{number}00", "meanwhile")
+        assert (await rewinding).commit == (await follower.db.sync()).commit
+        assert sum(sizes) < size / 100 if undone == 3 else sum(sizes) > size / 2
+        for node in follower, await world.start("newcomer"):
+            assert [(record.key, record.value, record.version) async for record in await node.db.scan()] == before
+            assert not (await node.db.verify()).repaired

@@ -23,7 +23,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
-from bucketlog.local.view import LocalView, Tables, digest_of, require_digest
+from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
 from bucketlog.local.workers import Stopped
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
@@ -110,6 +110,16 @@ class LocalCopy:
             if new == state or (self._database.swap(state, new, rounds) and new.position.round >= last_round):
                 return
 
+    def pass_reset(self, reset: Frame) -> bool:
+        """Slow. Apply it like any round, if its digest proves that what it carries is all that it changes."""
+        while (view := self.view()).position.round < reset.round:
+            held, rounds, state = view.position, Rounds([reset]), self.files.state()
+            if not reset.follows(held) or digest_after(view, held.digest, rounds.changes()) != reset.digest:
+                return False
+            if state.position == held and self._database.swap(state, _with_rounds(state, rounds), rounds):
+                break
+        return True
+
     def _advanced(
         self,
         state: CopyState,
@@ -120,13 +130,7 @@ class LocalCopy:
         held, rounds = state.position, Rounds()
         if fresh := [frame for frame in frames if frame.round > held.round]:
             rounds = self._next_rounds(held, fresh, attachments)
-            state = replace(
-                state,
-                position=rounds.frames[-1].position(held.store_id),
-                tail_changes=state.tail_changes + rounds.change_count,
-                tail_bytes=state.tail_bytes + rounds.expanded_bytes,
-                etag="",
-            )
+            state = _with_rounds(state, rounds)
         elif frames:
             self._require_in_history(state, frames[-1].position(held.store_id))
         if confirmation and confirmation.position.round <= state.position.round:
@@ -281,6 +285,16 @@ class LocalCopy:
         if not imported:
             require_digest(total_digest(part.ref for part in parts), view.position.digest)
         return parts
+
+
+def _with_rounds(state: CopyState, rounds: Rounds) -> CopyState:
+    return replace(
+        state,
+        position=rounds.frames[-1].position(state.position.store_id),
+        tail_changes=state.tail_changes + rounds.change_count,
+        tail_bytes=state.tail_bytes + rounds.expanded_bytes,
+        etag="",
+    )
 
 
 def _indexed_count(newest: tuple[CopyState, LocalView] | None) -> int:

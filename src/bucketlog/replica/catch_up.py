@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
+from itertools import groupby
 
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, HistoryGone
@@ -124,7 +125,9 @@ class CatchUp:
 
     def _restore_is_cheaper(self, held: Position, head: Head) -> bool:
         snapshots = head.index.snapshots
-        if any(snapshot.reset_commit and snapshot.position.round >= held.round for snapshot in snapshots):
+        rewinds = {lineage.commit for lineage in head.index.lineages if lineage.cause == "rewind"}  # may be small
+        resets = {snapshot.reset_commit for snapshot in snapshots if snapshot.position.round >= held.round}
+        if resets - {0, *rewinds}:
             return True
         if held.round < snapshots[0].position.round and held.round + 1 < head.index.first_round:
             return True
@@ -134,15 +137,22 @@ class CatchUp:
         return spared_bytes * _REPLAY_COST_PER_BYTE > snapshots[-1].size + self._client.env.tuning.replay_bias_bytes
 
     async def _replay(self, held: Position, head: Head) -> bool:
-        """False on meeting a reset, which only a restore can pass."""
+        """False on meeting a reset that only a restore can pass."""
         async with aclosing(read_rounds(self._objects, head, held.round)) as batches:
             async for frames in batches:
                 divergence.require_follows(held, frames[0])
-                if any(frame.is_reset for frame in frames):
-                    return False
-                await self.apply(frames, held.store_id, None)
+                for is_reset, group in groupby(frames, lambda frame: frame.is_reset):
+                    if not is_reset:
+                        await self.apply(list(group), held.store_id, None)
+                    elif not all([await self._pass(reset) for reset in group]):
+                        return False
                 held = frames[-1].position(held.store_id)
         return True
+
+    async def _pass(self, reset: Frame) -> bool:
+        with suppress(Corrupt):  # a restore replaces the damaged files too
+            return await self._client.env.offload(partial(self._local.pass_reset, reset))
+        return False
 
 
 def _split_after_attachments(frames: list[Frame]) -> Iterator[list[Frame]]:

@@ -40,6 +40,7 @@ from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.tasks import Progress
 
+_MOST_UNDONE_BYTES = 1 << 20
 _REFOLDS = 2
 _MOST_CARRIED_BYTES = 64 << 20
 _CARRIED_IN_THREAD = 1000
@@ -73,12 +74,30 @@ class Replacement:
         self.carried_bytes = 0
         self._carried: dict[bytes, tuple[bytes | None, int]] = {}
         self._moved = 0  # how far they move the digest
+        self._undone: dict[bytes, tuple[bytes | None, int]] | None = None  # as the parts have them, while they are few
+        self._undone_bytes = 0
+
+    def list_undone(self, changes: Changes) -> None:
+        """Given all the changes that a rewind undoes, its round lets a follower do without the parts."""
+        self._undone = {}
+        self._undo(changes)
+
+    def _undo(self, changes: Changes) -> None:
+        tables, blocks = Tables(self.parts), {}  # type: ignore[var-annotated]
+        changes = newest_by_key(changes)
+        for key, version in zip(changes.keys, changes.versions, strict=True):
+            if self._undone is not None and key < SYSTEM and key not in self._undone:
+                self._undone[key] = value, its_version = tables.get(key, blocks) or (None, version)
+                self._undone_bytes += len(key) + len(value or b"")
+                if self._undone_bytes > _MOST_UNDONE_BYTES or not its_version:
+                    self._undone = None
 
     def carry(self, changes: Changes) -> None:
         tables, blocks = Tables(self.parts), {}  # type: ignore[var-annotated]
         if self.dependents:
             self.dependents.note(changes)
         if self.went_back_to is not None:
+            self._undo(changes)
             changes = select(changes, [key >= SYSTEM for key in changes.keys])
         changes = newest_by_key(changes)
         for key, value, version in zip(changes.keys, changes.values, changes.versions, strict=True):
@@ -97,8 +116,9 @@ class Replacement:
         return records
 
     def carried(self) -> Changes:
-        entries = self._carried.values()
-        return Changes(list(self._carried), [value for value, _ in entries], [version for _, version in entries])
+        carried = (self._undone or {}) | self._carried
+        entries = carried.values()
+        return Changes(list(carried), [value for value, _ in entries], [version for _, version in entries])
 
     def digest(self, commit: int) -> bytes:
         parts = total_digest(part.ref.at_version(commit) for part in self.parts)

@@ -15,11 +15,12 @@ from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.records import END, SYSTEM
+from bucketlog.protocol.records import END, SYSTEM, Changes
 from bucketlog.resets.reset import Dependents, Replacement, Reset
 from bucketlog.snapshots.folding import current, in_thread
 
 _TRIES = 4
+_MOST_UNDONE_CHANGES = 20_000
 
 
 async def rewind(
@@ -37,6 +38,8 @@ async def rewind(
         if dependents:
             await replanning(checkout, partial(_note_undone, checkout, dependents, to))
         records = Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents)
+        if (undone := await replanning(checkout, partial(_few_undone, checkout, to, view.position.round))) is not None:
+            await checkout.env.offload(partial(records.list_undone, undone))
         return await Reset(checkout, records, message).commit(fences, [lender])
 
     for _ in range(_TRIES - 1):
@@ -53,6 +56,21 @@ async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head
                 if frame.may_change_system:
                     changes = await changes_in(checkout, frame)
                     dependents.note(select(changes, [commit > to for commit in changes.versions]))
+
+
+async def _few_undone(checkout: Checkout, to: int, through_round: int, head: Head) -> Changes | None:
+    """The changes after that commit. None if there are many, or a reset is among them."""
+    snapshot_for(head, to)
+    undone, rounds = Changes(), read_rounds(checkout.client, head, round_before(head, to + 1), through_round)
+    async with aclosing(rounds) as batches:
+        async for frames in batches:
+            for frame in frames:
+                if frame.is_reset or len(undone.keys) + frame.change_count > _MOST_UNDONE_CHANGES:
+                    return None
+                changes = await changes_in(checkout, frame)
+                changes = select(changes, [commit > to for commit in changes.versions])
+                undone.extend(changes.keys, [None] * len(changes.keys), changes.versions)
+    return undone
 
 
 def _system_parts(checkout: Checkout, view: LocalView, stop: threading.Event) -> list[Table]:
