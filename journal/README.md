@@ -11,7 +11,10 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 |---|---|---|
 | **The log** | | |
 | [One head](one-head.md) | Why one object orders everything | |
-| [What `head` carries](head-contents.md) | Why the newest rounds are inside it | |
+| [What `head` carries](head-contents.md) | Why the newest rounds are inside it | The guesses are now [small](bytes-and-the-change.md). |
+| [Sharing a machine](sharing-a-machine.md) | How a machine's checkouts follow the log once | |
+| [The poll budget](poll-budget.md) | Who may poll how often | |
+| [Bytes and the change](bytes-and-the-change.md) | How much a poll, a swap and a rewind move | |
 | [Lineages](lineages.md) | How histories and leases are told apart | |
 | [The baseline](baseline.md) | What direct swaps can do | Its figures for combining predate the [bell](../docs/architecture.md#the-write-path). |
 | [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It [rings the bell](summoning.md), and a combiner stands by. |

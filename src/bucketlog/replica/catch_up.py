@@ -112,7 +112,7 @@ class CatchUp:
         )
 
     async def _require_own_digest(self) -> None:
-        checking = asyncio.create_task(self._client.env.offload(lambda: self._local.check(thorough=True)))
+        checking = asyncio.create_task(self._client.env.offload(partial(self._local.check, True, recount=False)))
         try:
             while not (await asyncio.wait([checking], timeout=_CHECK_BEAT_S))[0]:
                 self._client.progress += 1  # on a large copy it outlasts any timeout, but it is not a stall
