@@ -20,6 +20,7 @@ may be a few too high.
 |---|---|---|---|
 | `protocol/` | 404 | 83 | 49 |
 | The write path | 394 | 203 | 172 |
+| Judging ahead, large writes, the bell, swaps and the right of way | 217 | 80 | 50 |
 | Collection and the trail | 101 | 33 | 29 |
 | Leases, and a job's custody | 487 | 261 | 197 |
 
@@ -31,6 +32,8 @@ These could have given a wrong answer, and now each has a test that fails withou
 - **Writes.** Sending the fence to the log at all. Refusing a write locally only at a current head, and never while it
   is in doubt. Not judging by a copy that is behind. Reading again what a large commit had read ahead. Not taking a
   cancelled write for a saved one after a suspension. Most steps of `WriteState`.
+- **Large writes.** What a prefix deletes and counts after others have written under it. A prefix beside other keys
+  of its round. A log that was collected or replaced during the preparation. A claim to the right of way that has expired.
 - **Reads of `head`.** Another store's head, rounds that follow another history, and a 304 for a damaged copy.
 - **Leases.** Closing a grant only once its heartbeat is revoked. The whole wait after `recover`. A grant that is heard of
   too late. Not taking a cancelled grant for a committed one. A front of `head` from another log.
@@ -54,8 +57,10 @@ They were sorted by reading, not by proof.
 
 These are real gaps:
 
-- **The reprieve after an outage.** Of its 36 mutants, 22 survive. It can only delay a takeover, so no promise
-  of leases rests on it, but a mistake there would start a job twice. The simulation catches its removal as a whole.
+- **The reprieve after an outage.** Its main rules each have a test. The second looks just before a heartbeat is revoked
+  and a grant closed have none, nor has either sign that a watcher began during an outage. They can only delay a
+  takeover, but a mistake there would start a job twice.
+- **A large commit that 0.1.0 posts.** No direct test has a combiner judge one ahead.
 - **A write's lineage,** when another process brings the copy past a rewind during the poll. No direct test reaches the
   second look. Without it the write gets a groundless `Conflict`.
 - **Rare ends of a lease or a claim:** a close that meets a rewind, a claim whose outcome is unknown and whose job has
@@ -66,6 +71,7 @@ These are real gaps:
 ## Wrong guesses
 
 - **That a survivor means no test.** The digest check survived the first pass although it has a test: 418 tests reach
-  that line, and only 103 fitted the budget. Survivors are now retried against the files nearest to them.
+  that line, and only 103 fitted the budget. Survivors are now retried against the files nearest to them. A slow
+  test hides in the same way: the comparison of judging ahead with plain judging takes 10 s, and fitted no 4 s budget.
 - **That a test named for a guard exercises it.** Three new ones passed without their guard. In one, the write was
   settled by a path that never returns the verdict in question. Each guard above was removed again to see its test fail.

@@ -122,9 +122,82 @@ async def is_replaced_by_a_lone_watcher(seed, failing, within_s):
 
 def test_a_watcher_does_not_take_half_of_its_requests_failing_for_an_outage():
     """Any run of failures is possible, so about one takeover in a hundred is later."""
-    assert sum(not is_replaced_by_a_lone_watcher(seed, 0.5, TTL + 15) for seed in range(50)) <= 3
+    late = [seed for seed in range(50) if not is_replaced_by_a_lone_watcher(seed, 0.5, TTL + 15)]
+    assert len(late) <= 3
+    assert all(is_replaced_by_a_lone_watcher(seed, 0.5, 3 * TTL) for seed in late)
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_watcher_holds_back_while_holders_could_not_get_through(seed):
     assert not is_replaced_by_a_lone_watcher(seed, 0.9, 4 * TTL)
+
+
+async def outage_of(world, seconds, *aim):
+    fault = world.bucket.inject("slow_down", *aim)
+    await asyncio.sleep(seconds)
+    world.bucket.heal(fault)
+
+
+@virtual
+async def test_the_last_holder_is_waited_for_while_others_keep_coming_back():
+    with World() as world:
+        a = await world.start("a")
+        await start_watchers(world)
+        leases = [await take_job(a, str(n)) for n in range(12)]
+        await asyncio.sleep(20)
+        await outage_of(world, 3 * TTL)
+        assert all(await asyncio.gather(*(come_back(a, lease, 6 * n) for n, lease in enumerate(leases))))
+
+
+@virtual
+async def test_a_watcher_that_cannot_commit_does_not_count_the_bucket_as_back():
+    with World() as world:
+        a = await world.start("a")
+        await start_watchers(world)
+        lease = await take_job(a)
+        await asyncio.sleep(20)
+        commits = asyncio.create_task(outage_of(world, 5 * TTL, "PUT", "head"))
+        await outage_of(world, 2 * TTL)
+        await commits
+        assert await come_back(a, lease, delay_s=12)
+
+
+@virtual
+async def test_a_lock_gets_no_reprieve():
+    with World() as world:
+        a, (watcher,) = await world.start("a"), await start_watchers(world, 1)
+        await a.run(claim(checkout_of(a), "lock/x", TTL))
+        await take_job(a)
+        await asyncio.sleep(20)
+        a.crash()
+        await outage_of(world, 3 * TTL)
+        await asyncio.sleep(12)
+        assert await open_names(watcher) == ["job/j"]
+
+
+@virtual
+async def test_a_brief_lapse_delays_no_takeover():
+    with World() as world:
+        a, (watcher,) = await world.start("a"), await start_watchers(world, 1)
+        await take_job(a)
+        await asyncio.sleep(20)
+        a.crash()
+        await asyncio.sleep(TTL / 2)
+        watcher.pause()
+        await asyncio.sleep(2)
+        watcher.resume()
+        await asyncio.sleep(TTL / 2 + 3)
+        assert await open_names(watcher) == []
+
+
+@virtual
+async def test_a_watcher_that_starts_during_an_outage_waits_as_if_it_had_seen_it_all():
+    with World() as world:
+        a, watcher = await world.start("a"), await world.start("w")
+        lease = await a.run(claim(checkout_of(a), "job/j", 3))
+        await watcher.db.sync()
+        outage = asyncio.create_task(outage_of(world, 60))
+        await asyncio.sleep(30)
+        sweep(watcher)
+        await outage
+        assert await come_back(a, lease, delay_s=12)
