@@ -113,7 +113,9 @@ class Witness:
     def _require_objects(self, place: VirtualBucket, head: Head) -> set[str]:
         index, objects = head.index, place.objects
         # A backup leaves out the attachments of rounds from before the history, which nobody can read.
-        first_round = max(index.first_round, index.history_round + 1) if self._backed_up else index.first_round
+        first_round = (
+            max(index.first_round, index.history_round + 1) if place.url in self._backed_up else index.first_round
+        )
         rounds = range(first_round, head.position.round + 1)
         manifests = [snapshot.key for snapshot in index.snapshots if snapshot.key]
         for key in manifests:
