@@ -1,11 +1,13 @@
-"""What the manual promises of jobs, schedules, fences, and changes that need no read."""
+"""What the manual promises of jobs, schedules, moves, and changes that need no read."""
 
 import json
 import signal
 import stat
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from itertools import accumulate
 
 import pytest
 from promise_check.world import COMMAND, IS_LARGE, send, until
@@ -186,3 +188,68 @@ def test_nothing_is_rounded_or_dropped_in_silence(world):
         "Bolt",
         'Rail 36"',
     ]
+
+
+@large_only
+def test_a_pipeline_keeps_its_order_and_its_limit_across_runners(any_world):
+    world, names = any_world, [f"shard{n}" for n in range(12)]
+    script = "note() { echo $1 $BUCKETLOG_JOB_ID >> ../trace; }; note +; sleep 0.4; note -; exit $BUCKETLOG_JOB_ARGS"
+    for name in "bcd":
+        define(world, name, script, limit=2)
+    jobs = [{"id": "build"}, *({"id": name, "after": ["build"], "args": int(name == "shard3")} for name in names)]
+    jobs += [{"id": "report", "after": names, "when": "ended"}, {"id": "deploy", "after": names}]
+    world.run("a", "queue", "pause", "default")
+    world.run("a", "txn", stdin=json.dumps({"submit": [{"name": "task", "args": 0, **job} for job in jobs]}))
+    runners = [world.start_command(name, "work", "-j", 3) for name in "bcd"]
+    until(lambda: [runner["state"] for runner in world.lines("a", "runners")] == ["up"] * 3)
+    assert not (world.folder / "trace").exists()
+    world.run("a", "queue", "resume", "default")
+    world.run("a", "job", "wait", "report")
+    trace = [line.split() for line in (world.folder / "trace").read_text().splitlines()]
+    assert [id for _, id in trace[:2] + trace[-2:]] == ["build", "build", "report", "report"]
+    assert sorted(id for sign, id in trace[2:-2] if sign == "+") == sorted(names)
+    assert max(accumulate(int(f"{sign}1") for sign, _ in trace)) == 2
+    assert world.one("a", "job", "show", "deploy")["state"] == "cancelled"
+    for runner in world.lines("a", "runners"):
+        world.run("a", "runner", "drain", runner["name"])
+    assert [runner.wait(60) for runner in runners] == [0] * 3
+
+
+@large_only
+def test_a_failed_job_keeps_its_result_and_shares_its_output_without_secrets(world):
+    result = """echo '{"put": {"k": 1}, "fail": "a test failed"}' > $BUCKETLOG_RESULT"""
+    define(world, "b", f"echo with $SOME_TOKEN; {result}; exit 1", share_output=True)
+    world.run("a", "job", "submit", "task", "--id", "one")
+    world.run("b", "work", "--until-idle", SOME_TOKEN="hunter2")
+    assert (outcomes(world, "one"), world.one("a", "get", "k")["value"]) == (["failed"], 1)
+    assert world.run("a", "job", "logs", "one").stdout == "with ***\n"
+
+
+@large_only
+def test_a_backup_takes_no_write_and_a_move_under_load_loses_none(any_world):
+    world, is_moved = any_world, threading.Event()
+
+    def count(name):
+        bucketlog.join(world.url, world.folder / name)
+        with bucketlog.open(world.folder / name) as db:
+            totals = [db.add("n")]
+            while not is_moved.is_set():
+                totals.append(db.add("n"))
+            return [*totals, db.add("n")]
+
+    with ThreadPoolExecutor(3) as pool:
+        counting = [pool.submit(count, name) for name in "bcd"]
+        try:
+            before = until(lambda: world.lines("a", "get", "n", code=(0, 3)))[0]["value"]
+            world.run("a", "backup", world.url + "-backup")
+            world.run("copy", "join", world.url + "-backup")
+            assert world.one("copy", "get", "n")["value"] >= before
+            world.run("copy", "put", "k", 1, code=12)
+            world.run("copy", "lock", "x", "--", "true", code=12)
+            world.run("a", "move", world.url + "-new", "--yes")
+        finally:
+            is_moved.set()
+    totals = sorted(total for each in counting for total in each.result())
+    world.run("fresh", "join", world.url + "-new")
+    assert totals == list(range(1, world.one("fresh", "get", "n")["value"] + 1))
+    world.run("fresh", "verify", "--bucket")
