@@ -71,14 +71,15 @@ Comparing ETags would be the cheap way to know that an object is already there, 
 bytes. An object is trusted if it is older than the backup's `head`, since the run that wrote that `head` had read it back.
 Anything else is read and checked. The copy is pruned by the floor rule, so two backups may race.
 
-These are single runs with 4 million records, a 257 MB snapshot and the `s3` profile, on a busy machine.
+These are single runs at the `s3` profile on a busy machine, with the test store on loopback. Each cell gives the command,
+the blocking API and the async API, in seconds.
 
-| | Command | Blocking API | Async API |
-|---|---|---|---|
-| First backup | 4.7 s | 4.2 s | 5.0 s |
-| The next, 20 commits later | 1.3 s | 0.7 s | 0.7 s |
-| Move to an empty prefix | 6.1 s | 5.8 s | 5.2 s |
-| `recover --to` a backup | 6.1 s | 7.2 s | 6.9 s |
+| | 4 million records, 257 MB | 40 million records, 2.6 GB |
+|---|---|---|
+| First backup | 4.7, 4.2, 5.0 | 20.0, 19.0, 18.4 |
+| The next, 20 commits later | 1.3, 0.7, 0.7 | 1.3, 1.2, 0.9 |
+| Move to an empty prefix | 6.1, 5.8, 5.2 | 20.8, 20.9, 20.4 |
+| `recover --to` a backup | 6.1, 7.2, 6.9 | 32.2, 34.0, 33.6 |
 
 ## What the simulation found
 
