@@ -24,7 +24,9 @@ exact lack for one round trip, and with it the gap changed nothing in this trial
 away for seconds, whose first reply is worth keeping.
 
 Small guesses have a price. The first poll of a peak is always short, and a far follower pays a second round trip for it.
-So far followers guess one round more, and a poll that somebody waits for asks for 16 kB extra.
+On separate hosts that was the largest part of the tail. So far followers now guess six rounds, where the table has three,
+and a hot log's polls ask for 4 kB extra. In virtual time that took the far site's p95 from 0.88 to 0.80 s, for about
+1.3 kB a second more; a guess that is never short gave 0.71 s. A poll that somebody waits for asks for 16 kB extra.
 
 Each follower also read all of `head` about once a minute, to see whether upkeep was due. In a large fleet most now look
 far less often.

@@ -12,12 +12,13 @@ _MOST_ROUND_BYTES = 4 << 10
 _REMEMBERED_ROUNDS = 15
 _GROWTH_HALF_LIFE_S = 0.25
 _MARGIN = 1.25
-_LEAST_ROUNDS, _FAR_LEAST_ROUNDS = 2.2, 3.2  # a quiet log's commits come in ones and twos, and seldom threes
+_LEAST_ROUNDS, _FAR_LEAST_ROUNDS = 2.2, 6.0  # a quiet log's commits come in ones and twos
 _FAR_S = 0.12
 _PREDICTABLE_S = 1.5  # after a longer gap, asking twice costs less than guessing
 _SHORTEST_SAMPLE_S = 0.15
 _HOT_PER_S, _BURST_PER_S = 13, 250
 _HOT_TIMES_USUAL, _USUAL_S = 4, 60.0
+_BURST_BYTES_PER_S = 64 << 10
 _HOT_S = 0.7
 _TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
 _GREATEST_SLOWDOWN = 8.0
@@ -47,7 +48,9 @@ class Growth:
     def likely_bytes(self, elapsed_s: float, distance_s: float) -> int:
         """Seldom less than the log gains in that time. Far from the bucket, a second request costs more."""
         round_bytes = sorted(self._round_sizes)[(len(self._round_sizes) - 1) // 3]
-        least = round_bytes * (_FAR_LEAST_ROUNDS if distance_s > _FAR_S else _LEAST_ROUNDS)
+        least = round_bytes * _LEAST_ROUNDS
+        if distance_s > _FAR_S:
+            least = max(least, min(_MOST_ROUND_BYTES, round_bytes * _FAR_LEAST_ROUNDS))
         expected = _MARGIN * self._bytes_per_s * min(max(0, elapsed_s), _PREDICTABLE_S)
         return int(expected + round_bytes if expected > 1.5 * least else least)
 
@@ -59,16 +62,17 @@ class Heat:
     """
 
     def __init__(self) -> None:
-        self._last: tuple[int, float] | None = None
+        self._last: tuple[Position, float] | None = None
         self._usual_per_s = 0.0
         self._hot_until = -math.inf
 
     def note(self, position: Position, sent_at: float) -> None:
-        before, before_at = self._last or (position.commit, sent_at - _SHORTEST_SAMPLE_S)
+        before, before_at = self._last or (position, sent_at - _SHORTEST_SAMPLE_S)
         if (elapsed_s := sent_at - before_at) < _SHORTEST_SAMPLE_S:
             return
-        self._last, per_s = (position.commit, sent_at), (position.commit - before) / elapsed_s
-        if per_s > _BURST_PER_S:  # the writers need the bucket's reads
+        self._last, per_s = (position, sent_at), (position.commit - before.commit) / elapsed_s
+        is_heavy = position.log_bytes - before.log_bytes > _BURST_BYTES_PER_S * elapsed_s
+        if is_heavy or per_s > _BURST_PER_S:  # the writers need the bucket's reads, and far sites their links
             self._hot_until = -math.inf
         elif per_s > max(_HOT_PER_S, _HOT_TIMES_USUAL * self._usual_per_s):
             self._hot_until = sent_at + _HOT_S

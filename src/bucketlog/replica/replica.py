@@ -34,6 +34,7 @@ HEAD_TIMEOUT_S = 2.0
 _REMEMBERED_ROUNDS = 32
 _LEAST_ANSWER_S = 0.1  # to wait for the reply to another process's poll
 _WORTH_KEEPING_BYTES = 4 << 10  # of a short reply
+_HOT_SPARE_BYTES = 4 << 10  # a peak's pace is uneven, and it is soon over
 _GAP_MISSES = 2
 _GLANCE_BYTES, _COSTLY_BYTES = 2 << 10, 32 << 10
 _FULL_LINK_FACTOR = 1.2
@@ -336,6 +337,8 @@ class Replica:
     def _likely_bytes(self, since: float) -> int:
         now = self._env.now()
         spare_bytes = _SPARE_BYTES if now - self._awaited_at < _AWAITED_S or now - since > _SELDOM_S else 0
+        if self.heat.is_hot(now):
+            spare_bytes = max(spare_bytes, _HOT_SPARE_BYTES)
         return self.growth.likely_bytes(now - since, self._client.distance_s) + spare_bytes
 
     async def _follow_move(self, closed: Closed) -> bool:
