@@ -1,6 +1,7 @@
 """The main job beside the one peer whose readers follow a log: one writer, and readers that wait for each key.
 
-Each system runs with its default polling, then at each given interval. All of it runs on one machine.
+Each system runs with its default polling, then at each given interval. All of it runs on one host, but each reader has
+a cache of its own. With the writer's cache it would hear of commits without asking the bucket.
 """
 
 import argparse
@@ -62,9 +63,8 @@ def _run(
     harness.fleet.hear([writer], FINISH_S)
     readers = []
     for number in range(harness.args.readers):  # one by one, since SlateDB's readers race to open
-        readers.append(
-            harness.fleet.spawn(_read, task | {"path": f"{folder}/{number}"}, harness.environ(f"{name}-reader"))
-        )
+        environ = harness.environ(f"{name}-reader", folder / f"cache-{number}")
+        readers.append(harness.fleet.spawn(_read, task | {"path": f"{folder}/{number}"}, environ))
         harness.fleet.hear(readers[-1:], FINISH_S)
     before, began = harness.store.stats(f"{name}-reader"), time.monotonic()
     harness.fleet.tell([writer, *readers], None)
@@ -114,7 +114,8 @@ async def _read(link: Link, task: Any) -> list[tuple[float, bool]]:
 
 async def _bucketlog_reader(task: Any) -> Callable[[str], Awaitable[Any]]:
     await aio.join(task["url"], task["path"])
-    db = await aio.open(task["path"], poll_interval=task["interval"] or 1.0)
+    polling = {"poll_interval": task["interval"]} if task["interval"] else {}  # releases differ in their default
+    db = await aio.open(task["path"], **polling)
 
     async def get(key: str) -> Any:
         return (await db.get(key)).value
