@@ -61,4 +61,15 @@ goes through the inbox: a PUT, a listing, a GET, a swap and a poll, in place of 
 At the end we ran the baseline in turn with a5e53b8, three times each, leaving the runners out of `everyday` so that
 the baseline could finish it. Its visibility at p99 was 3.9, 17.4 and 6.2 s, against 1.35, 1.27 and 1.37 s. Its median
 wait was no worse than ours, since a write that wins its race does not pass through an inbox; it is the tail that
-combining cures. [The performance page](../docs/performance.md#against-the-baseline) has the table.
+combining cures.
+
+| Workload | Figure | Baseline | a5e53b8 |
+|---|---|---|---|
+| `everyday --runners 0 --seconds 30 --peak-s 1` | Call to visible, p99 | 6.2 s (3.9 to 17.4) | 1.35 s (1.27 to 1.37) |
+| | Wait for saved, p50 | 0.20 s (0.13 to 0.21) | 0.18 s (0.15 to 0.20) |
+| | Wait for saved, p99 | 5.5 s (2.9 to 17.4) | 0.66 s (0.66 to 0.67) |
+| `burst --give-up-s 15` | Saved | 219 (204 to 220) in 15 s | All 5,000 in 4.52 s (4.39 to 4.55) |
+| | Wait for saved, p99 | over 14 s | 1.13 s (1.05 to 1.26) |
+| | Call to visible, p99 | about 15 s | 1.44 s (1.44 to 1.53) |
+
+The baseline's burst times count only the writes that it saved. Each `everyday` run has about 100 commits.

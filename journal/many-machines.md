@@ -5,7 +5,7 @@
 On one machine, 2,000 processes share 32 cores, a loopback link, one clock and a disk that never loses power. So a slow
 figure may be the machine's fault, and nothing tests our syncs. We ran the fleet on 20 virtual machines of 4 cores,
 100 checkouts each, with the store on one of its own and 40 million records.
-[The performance page](../docs/performance.md) has the current figures. They were taken at these commits: `everyday`,
+`git show 1325c1f:docs/performance.md` prints the figures. They were taken at these commits: `everyday`,
 `burst`, `sustained`, `herd` and `midnight` at 67d6e99; the other job workloads at 988a0d2, and `idle-start` at
 9e4daeb; the faults at 6b21b53 and 6ca8bf4. The one-machine figures are from ea80775, ec840c5 and 07af250.
 
