@@ -47,6 +47,20 @@ def test_a_report_starts_once_and_only_after_shards_that_end_together(world, sta
     run(scenario())
 
 
+@pytest.mark.parametrize(("others", "claims"), [([], 1), (["due"], 3)])
+def test_a_completion_claims_the_next_step_unless_another_job_is_due(world, starts, others, claims):
+    async def scenario():
+        db = (await world.start("user")).db
+        await db.commit(
+            submit=[job("a", seconds=2), job("b", "a"), job("c", "b"), *(job(id, seconds=2) for id in others)]
+        )
+        await db.work(starts.definition(), until_idle=True)
+        assert starts.ids == ["a", *others, "b", "c"]
+        assert sum([commit.message.startswith("start job") async for commit in db.log(system=True)]) == claims
+
+    run(scenario())
+
+
 def test_a_failure_cancels_what_needs_it_and_one_retry_brings_all_back(world, starts):
     async def scenario():
         db = (await world.start("user")).db

@@ -1,7 +1,8 @@
 """One attempt at a job: claim it, run it, and save its results, completion and release in one commit.
 
 In a backlog of brief jobs, a claim puts its slot at the back of the line instead of taking it out. The slot then has
-its next job by the time this one ends, and the completion carries that claim.
+its next job by the time this one ends, and the completion carries that claim. A completion that lets a held job start
+may carry the claim of that one.
 """
 
 import asyncio
@@ -21,7 +22,7 @@ from bucketlog.jobs import keys, ledger, output, submit
 from bucketlog.jobs.custody import Custody, OwnJob
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor, split_result
-from bucketlog.jobs.holds import HoldsEdit
+from bucketlog.jobs.holds import HoldsEdit, is_contention, released_by
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
@@ -35,7 +36,7 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
-NextFinder = Callable[[bytes], Awaitable["LiveAttempt"]]  # for a slot in line; `Conflict` if it has no job
+NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot and its completion, or `Conflict`
 
 FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
 _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
@@ -107,6 +108,11 @@ class LiveAttempt:
         try:
             if after is None:
                 await self._unless_stopped(self._custody.take(request))
+            elif offer.version == 0:  # the completion lets it start, so neither it nor the slot joins its line
+                written = dict(zip(after[1].writes.keys, after[1].writes.values, strict=True))
+                del written[offer.job], written[self.slot]
+                both = ledger.joined(replace(after[1], writes=ledger.writes_of(written)), Request(expect=self._expect))
+                await self._custody.take(closing(after[0].grant, both), [after[0]])
             elif {offer.job, keys.job_key(self.id)}.isdisjoint(after[1].writes.keys):
                 await self._custody.take(closing(after[0].grant, ledger.joined(after[1], request)), [after[0]])
             else:
@@ -362,15 +368,23 @@ class LiveAttempt:
 
     async def _release(self, lease: HeldLease, completion: Request) -> None:
         """One try carries the next claim. Whatever becomes of that, the completion's preconditions let it land once."""
-        find_next, self._find_next = self._find_next, None
-        if find_next and self._is_in_line and self._frees_slot():
-            with suppress(Error):
+        find_next = self._find_next
+        if find_next and self._frees_slot() and (self._is_in_line or self._may_start_released(completion)):
+            self._find_next = None
+            try:
                 async with lease.being_closed():
-                    successor = await find_next(self.slot)
+                    successor = await find_next(self.slot, completion)
                     await successor.claim((lease, completion))
                     self.successor = successor
                 return
+            except Error as error:
+                if isinstance(error, Conflict) and is_contention(error):  # then the completion must be planned again
+                    self._find_next = find_next
+                    raise
         await lease.release(completion)
+
+    def _may_start_released(self, completion: Request) -> bool:
+        return self.slot in completion.writes.keys and any(released_by(completion))
 
     def _frees_slot(self) -> bool:
         return not (self._runner.control.is_draining or self._stopped_as == "stopped" or self._ending.straggler)

@@ -19,7 +19,7 @@ from xxhash import xxh3_128_hexdigest
 from bucketlog.checkout import LocalView
 from bucketlog.errors import Conflict
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.ledger import JobRecord
+from bucketlog.jobs.ledger import JobEntry, JobRecord
 from bucketlog.jobs.model import MAX_PRIORITY
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
@@ -306,6 +306,16 @@ def leave_to_run(state: State, id: str, name: str) -> list[Expectation] | None:
     if decode_limit(limit) is None:
         return expect
     return (permit := state.get(keys.permit_key(id))) and [*expect, (keys.permit_key(id), permit[1])]
+
+
+def released_by(completion: Request) -> Iterator[tuple[bytes, JobEntry]]:
+    """The other jobs that a completion makes due, each with its key in the waiting line."""
+    written = dict(zip(completion.writes.keys, completion.writes.values, strict=True))
+    for key, value in written.items():
+        if value and key.startswith(keys.WAITING) and keys.running_key(other := keys.waiting_id(key)) not in written:
+            job = ledger.decode(written[keys.job_key(other)] or b"", JobRecord)
+            if job.due_at is None:
+                yield key, JobEntry(other, job, 0)
 
 
 def ties_of(state: State, id: str) -> Iterator[bytes]:

@@ -8,6 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import CLOSED, Checkout, LocalView, turnaround_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
@@ -17,13 +19,15 @@ from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
 from bucketlog.jobs.execution import Executor
+from bucketlog.jobs.ledger import JobEntry
 from bucketlog.jobs.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.sweeper import Sweeper
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.records import version_of
 from bucketlog.tasks import stop
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
@@ -196,25 +200,42 @@ class Runner:
             attempt = attempt.successor
             await attempt.see_through(self._prepare_next)
 
-    async def _prepare_next(self, slot: bytes) -> LiveAttempt:
+    async def _prepare_next(self, slot: bytes, completion: Request) -> LiveAttempt:
         timing = self._catch_up()
+        if slot in completion.writes.keys:
+            return await self._prepare_released(slot, completion)
         found, _ = offers(self._board, set(filter(self._is_in_line, [slot])), timing, self._env.random.random())
         if not (found and self._has_come(found[0].at, timing)):
             raise Conflict("No job is waiting for this slot.")
         return await self._prepare(found[0])
+
+    async def _prepare_released(self, slot: bytes, completion: Request) -> LiveAttempt:
+        """The next step of a pipeline, which spares it a poll and a commit. It must not overtake a job that is due."""
+        board = self._board
+        for key, entry in () if board.due_count else holds.released_by(completion):
+            lane, name = entry.stored.lane, entry.stored.name
+            is_open = board.capabilities.can_do(lane) and board.capabilities.queue_of(lane) not in board.holds.paused
+            if is_open and await self._readiness.allows(name):
+                waiting = replace(entry, version=version_of(self._checkout.view(), keys.job_key(entry.id)))
+                leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
+                return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
+        raise Conflict("It lets no job start that this slot should take.")
 
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())
         waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
         if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
             raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
-        name = entry.stored.name
-        definition = self._parts.definitions[name]
-        expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id, name), None)
-        if expect is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in expect):
+        expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id, entry.stored.name), None)
+        return self._begin(offer, entry, expect, may_stay)
+
+    def _begin(self, offer: Offer, entry: JobEntry, leave: list[Expectation] | None, may_stay: bool) -> LiveAttempt:
+        """`leave` is what the claim expects of the job's limit, or None if it lacks a permit."""
+        id, name, definition = entry.id, entry.stored.name, self._parts.definitions[entry.stored.name]
+        if leave is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in leave):
             self._start(_LIMITING, limits.restore, self._checkout, name, definition)
             raise Conflict(f"The job {id!r} has no permit yet.")
-        expect.append((keys.pause_key(self._board.capabilities.queue_of(entry.stored.lane)), 0))
+        expect = [*leave, (keys.pause_key(self._board.capabilities.queue_of(entry.stored.lane)), 0)]
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
         self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay, expect))
