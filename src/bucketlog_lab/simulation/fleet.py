@@ -13,6 +13,7 @@ from bucketlog_lab.simulation.plan import Plan, pick
 from bucketlog_lab.simulation.world import Machine, Node
 
 CALM_TIMEOUT_S = 30.0
+_FOR_GOOD_S = 1e6  # a claim that a process sent before it died may land any time later
 _CLOCK_RATES = (1.0, 1.0, 0.995, 1.005)
 _GARBAGE = ("html_200", "corrupt_body", "short_body")
 
@@ -122,7 +123,7 @@ class Fleet:
                 continue
             self.set_aside_if_refused(member)
             node = member.machine.new_node()
-            node.on_crash.append(partial(self._stage.note_trouble, node.name))
+            node.on_crash.append(partial(self._stage.note_trouble, node.name, _FOR_GOOD_S))
             if await ends(node, node.spawn(self._live(member, node))) and self._stage.is_fault_phase:
                 node.crash()  # it has exited
             await asyncio.sleep(self._rng.expovariate(1 / self._gap_s))
