@@ -68,10 +68,12 @@ async def test_a_store_of_short_lived_writers_stays_bounded(follow):
         assert index.snapshots[0].commit > 100 and len(index.segments) < 25 and len(world.bucket.objects) < 100
 
 
+@pytest.mark.parametrize("seed", range(8))
 @virtual
-async def test_scripts_that_end_in_the_middle_of_every_snapshot_still_get_one():
-    with World(tuning=UNASKED) as world:
-        world.bucket.inject("latency", "PUT", seconds=3, when=lambda key: "/parts/" in key)
+async def test_scripts_that_end_in_the_middle_of_every_snapshot_still_get_one(seed):
+    with World(seed, tuning=UNASKED) as world:
+        # Only the manifest is slow, so that a snapshot takes 3 s however many parts it happens to have.
+        world.bucket.inject("latency", "PUT", seconds=3, when=lambda key: "/snapshots/" in key)
         for _ in range(12):
             node = await world.start("a")
             await fill(node.db, 30)
