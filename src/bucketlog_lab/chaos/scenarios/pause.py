@@ -26,6 +26,7 @@ SIZES = {"checkouts": (15, 300), "ttl": (30, 30)}
 _PLACES = ["idle", "in a job", "head unsent", "head in flight", "inbox/ unsent", "inbox/ in flight"]
 _GROUP = 2 * len(_PLACES) + 3  # with some bystanders
 _PATIENCE_S = 180.0
+_DEPOSED_AFTER_S = 3.0
 
 
 def play(host: Host) -> None:
@@ -104,6 +105,9 @@ class _Tripwire(Tap):
 async def _wait_for_route(client: Client, *, posting: bool) -> None:
     """Until a write is likely to be posted, or swapped directly. A write of its own also ends an idle combiner."""
     for _ in range(20):
+        if posting and client.db.is_combining:
+            client.tally("victims that first lost the combiner's role")
+            time.sleep(_DEPOSED_AFTER_S)  # a combiner never posts, and keeps the role until its process stands still
         await asyncio.sleep(client.rng.uniform(0, 0.3))
         bucket = (await client.db.status()).bucket
         if bucket and bucket.combining == posting and not client.db.is_combining:
