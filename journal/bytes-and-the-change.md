@@ -17,6 +17,7 @@ tenth of the far site's link. Bytes include 280 for each reply's headers.
 | **The same, but a glance first on a full link** (32d40ec) | 3.2 / 3.5 kB/s | 0.75 s | 1.35 | 3.5 s |
 | That, guessing a round less | 3.2 / 3.2 kB/s | 0.87 s | | |
 | That, guessing a round more | 3.5 / 3.9 kB/s | 0.69 s | | |
+| With hot polling, and the larger far guess below (c3fc53f) | 3.8 / 5.3 kB/s | 0.81 s | 1.38 | 4.0 s |
 
 We expected fetching only the gap to matter most in a burst. It did not: the waste there came from guesses that were too
 *long*, such as 315 kB asked for just after the burst had ended, when 32 kB were lacking. A glance at the header gives the
@@ -24,9 +25,10 @@ exact lack for one round trip, and with it the gap changed nothing in this trial
 away for seconds, whose first reply is worth keeping.
 
 Small guesses have a price. The first poll of a peak is always short, and a far follower pays a second round trip for it.
-On separate hosts that was the largest part of the tail. So far followers now guess six rounds, where the table has three,
+On separate hosts that was the largest part of the tail. So far followers now guess six rounds, up to 4 kB,
 and a hot log's polls ask for 4 kB extra. In virtual time that took the far site's p95 from 0.88 to 0.80 s, for about
-1.3 kB a second more; a guess that is never short gave 0.71 s. A poll that somebody waits for asks for 16 kB extra.
+1.3 kB a second more; a guess that is never short gave 0.71 s. The table's trial, with one near writer, shows no
+such gain at p99, where the first poll of a peak is still short. A poll that somebody waits for asks for 16 kB extra.
 
 Each follower also read all of `head` about once a minute, to see whether upkeep was due. In a large fleet most now look
 far less often.
