@@ -181,7 +181,8 @@ async def ends(node: Node, task: asyncio.Task[object]) -> bool:
     ended = asyncio.Event()
     task.add_done_callback(lambda _: ended.set())
     node.on_crash.append(ended.set)
-    await ended.wait()
+    if not node.crashed:
+        await ended.wait()
     if task.done():
         task.result()
     return task.done()
