@@ -43,6 +43,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
 | [Schedules](schedules.md) | Whose schedule and whose clock count | |
+| [Jobs that wait for jobs](pipelines.md) | Dependencies, limits, the roll call and logs | |
 | **The code** | | |
 | [Start-up](start-up.md) | What a command imports | The central table of options is [gone](reshaping.md#the-command-line). |
 | [The code review](code-review.md) | What a second reader found | A large commit no longer costs a lease: see [renewals](renewals.md). |
