@@ -134,6 +134,10 @@ class Checkout:
     def was_denied_writes(self) -> bool:
         return self._access.is_doubted
 
+    def was_troubled(self) -> bool:
+        """Whether its reads of `head` have just been failing or hanging."""
+        return self._replica.failures.was_troubled(self.env.now())
+
     def awake_on_machine(self) -> int:
         """How many checkouts share their polls with this one, itself included."""
         return self._replica.bulletin.awake_checkouts() if self._replica.bulletin else 1

@@ -59,7 +59,7 @@ class Reprieve:
         self._testing_since = math.inf
         self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
         self._returned_at = -math.inf
-        if checkout.health.slowdown > 1 or election.was_failing:  # it may have started during an outage
+        if checkout.was_troubled() or election.was_failing:  # it may have started during an outage
             self._note_lapse(math.inf)
 
     async def notice_pauses(self) -> None:

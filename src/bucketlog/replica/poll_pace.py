@@ -21,6 +21,7 @@ _HOT_TIMES_USUAL, _USUAL_S = 4, 60.0
 _BURST_BYTES_PER_S = 64 << 10
 _HOT_S = 0.7
 _TOLERATED_FAILURE_SHARE = 0.25  # above one failure among recent polls
+_TROUBLED_S = 5.0
 _GREATEST_SLOWDOWN = 8.0
 _INDEPENDENT_POLLS_S = 0.25
 
@@ -87,13 +88,22 @@ class Failures:
 
     def __init__(self) -> None:
         self.share = 0.0
-        self._polled_at = -math.inf
+        self._polled_at = self._troubled_at = -math.inf
 
     def note_poll(self, succeeded: bool, now: float) -> None:
         """Retries close together meet the same spike, so they count for less than failures over seconds do."""
         weight = 0.2 if succeeded else 0.2 * min(1, max(0, now - self._polled_at) / _INDEPENDENT_POLLS_S)
         self.share += weight * ((not succeeded) - self.share)
         self._polled_at = now
+        if self.slowdown() > 1:
+            self.note_trouble(now)
+
+    def note_trouble(self, now: float) -> None:
+        self._troubled_at = now
+
+    def was_troubled(self, now: float) -> bool:
+        """Whether there may have been an outage just now. A few quick polls are enough to end a slowdown."""
+        return self.slowdown() > 1 or now - self._troubled_at < _TROUBLED_S
 
     def slowdown(self) -> float:
         """By how much to stretch a second between polls."""

@@ -326,7 +326,11 @@ class Replica:
 
     async def _get(self, **options: Any) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, names.HEAD, **options)
-        return await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+        sent_at = self._env.now()
+        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(timeout_s=s))
+        if self._env.now() - sent_at >= HEAD_TIMEOUT_S:
+            self.failures.note_trouble(self._env.now())
+        return reply
 
     def _first_guess(self, can_wait: bool) -> int:
         """On a link that is full, a glance at the header costs less than a wrong guess."""
