@@ -42,6 +42,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
+| [Jobs at scale](jobs-at-scale.md) | How a completion carries the next claim, and what a job costs the fleet | |
 | [Schedules](schedules.md) | Whose schedule and whose clock count | |
 | [Jobs that wait for jobs](pipelines.md) | Dependencies, limits, the roll call and logs | |
 | **The code** | | |

@@ -109,6 +109,14 @@ class Environment:
         threading.Thread(target=work, name=name, daemon=True).start()
 
 
+def share_memory_among_threads() -> None:
+    """Otherwise glibc keeps each thread's peak for that thread. Only for a process that is all ours."""
+    import ctypes
+
+    with suppress(AttributeError):
+        ctypes.CDLL(None).mallopt(-8, 1)  # M_ARENA_MAX
+
+
 def release_free_memory() -> None:
     """glibc keeps what each thread has freed, which after large values or many compactions is more than is in use."""
     import ctypes

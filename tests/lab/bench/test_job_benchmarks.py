@@ -14,6 +14,7 @@ SMALL = "--checkouts 6 --runners 4 --records 500 --profile none --ttl 5 --lead-i
     [
         ("jobs --jobs 30", 30),
         ("jobs --jobs 100 --faults", 100),  # enough that the two runners to be struck each win one, though polls fail
+        ("jobs --jobs 30 --children --concurrency 2", 30),
         ("idle-start --jobs 2", 2),
         ("pipeline --steps 2 --shards 6 --fan-ins 1 --shard-s 0.1", 10),
         ("midnight --jobs 6 --job-s 0.1 --notice-s 6", 6),

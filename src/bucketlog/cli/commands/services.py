@@ -14,6 +14,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.cli import logs
 from bucketlog.cli.options import CONFIG, TTL, Option, address, takes, whole_number
 from bucketlog.cli.session import LAST_READ, Session
+from bucketlog.environment import share_memory_among_threads
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
 from bucketlog.tasks import Signal
@@ -65,6 +66,7 @@ def _last_read_ns(checkout: Checkout) -> int | None:
     is_service=True,
 )
 async def work(session: Session) -> int:
+    share_memory_among_threads()
     args, control = session.args, WorkControl()
     events = {"started": 0} | {outcome: 0 for outcome in get_args(Outcome) if outcome != "running"}
 
