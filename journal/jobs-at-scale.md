@@ -81,7 +81,7 @@ because `schedule pause` would then return and a slot still run.
 the jobs that 0.1.0 submits. But expanding all the blocks takes only 0.11 s, against 0.68 s for decoding them. So the
 listing searches their bytes for a recent enough time, and decodes the few that match. That takes 0.3 to 0.45 s, on top of
 0.25 s to start the command. A pending job has no text of its own to search for, so `--state pending` still takes 1.3 s.
-A new runner's first job printed after 0.59 s.
+On a busier machine the whole command took 0.8 to 1.0 s. A new runner's first job printed after 0.6 to 0.9 s.
 
 ## Memory
 
@@ -92,7 +92,7 @@ Slow work runs in whichever thread is free, and glibc keeps what each thread has
 |---|---|---|---|
 | As it was | 45 MB | 75 MB | 105 MB, and level |
 | With `malloc_trim` after each compaction | 41 MB | 65 MB | 70 to 74 MB |
-| With one arena too | 40 MB | 51 MB | 51 MB at 45,000, the last reading |
+| With one arena too | 40 MB | 51 MB | 50 MB at 50,000, the last reading |
 
 The library trims. Only the `work` command takes one arena, since that is a choice for a whole process.
 
