@@ -352,3 +352,19 @@ async def test_writers_beside_a_large_commit_need_not_open_it_and_still_read_it_
         await large.db.commit(put={"text": "x" * 200}, submit=[{"name": "job", "id": "attached"}])
         await other.db.sync()
         assert (await other.db.jobs.show("attached")).state == "pending"
+
+
+@virtual
+async def test_a_crowd_does_not_keep_deposing_combiners_that_stall_again_and_again():
+    with s3_world() as world:
+        nodes = [await start(world, f"m{n}") for n in range(120)]
+        waits, holders = [keep_writing(node) for node in nodes], set()
+        await asyncio.sleep(3)
+        for _ in range(20):
+            holders.add(header(world).combining.holder)
+            combiner = next(node for node in nodes if node.db.is_combining)
+            combiner.pause()  # as on a host with no core to spare
+            await asyncio.sleep(0.8)
+            combiner.resume()
+            await asyncio.sleep(0.3)
+        assert len(holders) <= 3 and all(waits)

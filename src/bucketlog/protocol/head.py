@@ -27,7 +27,7 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     crowd: int = 0  # how many writers have been heard from lately
     holder: bytes = b""  # the process that has the combiner's role, and answers the bell even while none is named
     distance_ms: int = 0  # the holder's, from the bucket
-    turn_ms: int = 0  # extra time for the next round: it is a large write's, or follows one
+    turn_ms: int = 0  # extra time for the next round: for a large write, or an overloaded combiner
 
     @property
     def is_first_release(self) -> bool:

@@ -16,15 +16,17 @@ from bucketlog.tasks import Signal
 from bucketlog.writer.bell import Bell
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.pacing import (
+    HEAVY_CROWD,
     KEEP_ALIVE_S,
     LEAST_CROWD,
+    MOST_EXTRA_MS,
     UNCOUNTED_CROWD,
     keep_alive_s,
     turnaround_s,
 )
 
 _LONGEST_FAILURE_S = 3.0
-_HEAVY_CROWD = 40
+_EXTRA_FACTOR, _EXTRA_KEPT = 2, 0.96
 _UNCOUNTED_S = 0.2
 _FIRST_COUNT_S = 1.0
 _LARGEST_GUESS = 1400
@@ -43,6 +45,7 @@ class Combiner:
         self._named_at = self._crowded_at = self._swapped_at = self._env.now()
         self._failing_since = math.inf
         self._inherited_crowd = 0
+        self._last_round_s = 0.0
         self.leave_at = math.inf
         self.inbox = Inbox(client, bell, at.store_id, self._held_rounds(at), arrived)
 
@@ -87,7 +90,7 @@ class Combiner:
             inbox.note_writer(self._id)
         crowd, distance_ms = inbox.crowd(), round(1000 * self._client.distance_s)
         if (
-            self._info.combiner and self._info.distance_ms and crowd >= _HEAVY_CROWD
+            self._info.combiner and self._info.distance_ms and crowd >= HEAVY_CROWD
         ):  # which would slow any successor too
             distance_ms = min(distance_ms, self._info.distance_ms)
         if crowd >= LEAST_CROWD or is_outraced:
@@ -104,14 +107,22 @@ class Combiner:
             return CombinerInfo(guest.writer, max(crowd, int(is_crowded)), self._id, distance_ms, guest.turn_ms)
         if not is_crowded and now - inbox.last_post_at >= self._env.tuning.standing_s:
             return CombinerInfo()
-        return CombinerInfo(self._id if is_crowded else b"", crowd, self._id, distance_ms)
+        return CombinerInfo(self._id if is_crowded else b"", crowd, self._id, distance_ms, self._extra_ms(crowd))
 
     def note_round(self, head: Head, offered: list[Proposal]) -> None:
         self.note_head(head.combining)
+        self._last_round_s = self._env.now() - self._swapped_at
         self._swapped_at, self._failing_since = self._env.now(), math.inf
         self.inbox.recent.extend(head.frames[-1:], _REMEMBERED_ROUNDS)
         self.inbox.forget(offered)
         self.inbox.note_turn_given(head.combining.combiner)
+
+    def _extra_ms(self, crowd: int) -> int:
+        """A successor must fetch every post again, so on an overloaded fleet each takeover would cause the next."""
+        if crowd < HEAVY_CROWD or self._info.combiner != self._id:
+            return 0
+        slow_s = max(self._last_round_s, self._env.now() - self._swapped_at) - keep_alive_s(crowd)
+        return min(MOST_EXTRA_MS, int(max(_EXTRA_KEPT * self._info.turn_ms, 1000 * _EXTRA_FACTOR * slow_s)))
 
     def _estimate(self, crowd: int) -> int:
         """At first it is too soon to have heard from everyone. 0 means uncounted."""

@@ -10,6 +10,8 @@ KEEP_ALIVE_S: Final = 0.35  # a named combiner starts a round at least this ofte
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is posted again
 UNCOUNTED_CROWD: Final = 250  # assumed while a new combiner gives a crowd of 0
 LEAST_CROWD: Final = 3  # for a combiner to be named: two writers are served as well by the bell, with few listings
+HEAVY_CROWD: Final = 40  # whose posts are a load on their combiner
+MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
 ROUNDS_PER_S: Final = 14  # of a busy log at S3's latency
 
 _POSTS_PER_S: Final = 3200  # each is a write and a read, of which one S3 partition allows 3,500 and 5,500

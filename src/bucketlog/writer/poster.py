@@ -192,7 +192,7 @@ class Poster:
                 return True
             if replica.confirmed_at - replica.advanced_at > patience_s:
                 return True
-            is_in_line = self._rank * info.crowd < _EAGER_CHALLENGERS and not info.turn_ms
+            is_in_line = self._rank * info.crowd < _EAGER_CHALLENGERS and info.combiner == info.holder
             if is_in_line and self._client.distance_s and is_clearly_nearer(self._client.distance_s, info.distance_ms):
                 return True
             # A combiner that swaps but never decides our posts may be unable to read the inbox.

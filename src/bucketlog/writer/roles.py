@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.proposals import Post
-from bucketlog.writer.pacing import LEAST_CROWD, is_clearly_nearer
+from bucketlog.writer.pacing import HEAVY_CROWD, LEAST_CROWD, MOST_EXTRA_MS, is_clearly_nearer
+
+_FIRST_ROUNDS_MS = 500  # a successor has a whole crowd's posts to fetch
 
 
 class Role(enum.Enum):
@@ -51,7 +53,8 @@ class Swapper(Struct, frozen=True, kw_only=True):
             return replace(info, combiner=info.holder if info.crowd else b"", turn_ms=0)
         if info.combiner:  # a takeover
             if is_recent and max(info.crowd, self.others + 1) >= LEAST_CROWD:
-                return replace(standing, combiner=self.id, crowd=info.crowd)
+                extra_ms = min(MOST_EXTRA_MS, info.turn_ms + _FIRST_ROUNDS_MS) if info.crowd >= HEAVY_CROWD else 0
+                return replace(standing, combiner=self.id, crowd=info.crowd, turn_ms=extra_ms)
             return standing if is_recent and self.is_staying else CombinerInfo()
         if self.others and self.is_on_a_run:  # it would outrace any other holder
             return standing
