@@ -22,13 +22,12 @@ from bucketlog.jobs import keys
 from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.local.disk import entries, replace_file
+from bucketlog.protocol.names import OUTPUTS
 from bucketlog.protocol.records import prefix_end
 
 CHUNK_BYTES: Final = 1 << 20
-_SHARED: Final = "output/"
-_SHARED_KEY: Final = re.compile(
-    rf"{_SHARED}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{6})"
-)  # others may share the prefix
+# Another store may have this prefix.
+_SHARED_KEY: Final = re.compile(OUTPUTS + "([0-9a-f]{32})/([0-9]{15})/(end|[0-9]{6})")
 
 
 class Tail(Struct, frozen=True):
@@ -60,7 +59,7 @@ def read_kept(checkout: Checkout, id: str, generation: int) -> Tail | None:
 
 
 def prefix_of(id: str, generation: int) -> str:
-    return f"{_SHARED}{_hash(id.encode())}/{generation:015d}/"
+    return f"{OUTPUTS}{_hash(id.encode())}/{generation:015d}/"
 
 
 def chunk_key(id: str, generation: int, number: int) -> str:
@@ -86,7 +85,7 @@ async def with_output(checkout: Checkout, job: Job) -> Job:
 
 
 async def delete_shared_of_pruned(checkout: Checkout) -> None:
-    listed = [found for entry in await checkout.client.listing(_SHARED) if (found := _SHARED_KEY.fullmatch(entry.key))]
+    listed = [found for entry in await checkout.client.listing(OUTPUTS) if (found := _SHARED_KEY.fullmatch(entry.key))]
 
     def pruned(view: LocalView) -> list[str]:
         kept = {_hash(key.removeprefix(keys.JOB)) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB))}
