@@ -21,11 +21,13 @@ from bucketlog.writer.pacing import (
     LEAST_CROWD,
     MOST_EXTRA_MS,
     UNCOUNTED_CROWD,
+    crowd_of,
     keep_alive_s,
     turnaround_s,
 )
 
 _LONGEST_FAILURE_S = 3.0
+_USUAL_SWAP_S = 0.1
 _EXTRA_FACTOR, _EXTRA_KEPT = 2, 0.96
 _UNCOUNTED_S = 0.2
 _FIRST_COUNT_S = 1.0
@@ -88,7 +90,8 @@ class Combiner:
         inbox, now = self.inbox, self._env.now()
         if has_own_writes:
             inbox.note_writer(self._id)
-        crowd, distance_ms = inbox.crowd(), round(1000 * self._client.distance_s)
+        extra_ms = self._extra_ms()  # writers that are kept waiting do not post, but are still there
+        crowd, distance_ms = inbox.crowd(extra_ms / 1000), round(1000 * self._client.distance_s)
         if (
             self._info.combiner and self._info.distance_ms and crowd >= HEAVY_CROWD
         ):  # which would slow any successor too
@@ -107,7 +110,7 @@ class Combiner:
             return CombinerInfo(guest.writer, max(crowd, int(is_crowded)), self._id, distance_ms, guest.turn_ms)
         if not is_crowded and now - inbox.last_post_at >= self._env.tuning.standing_s:
             return CombinerInfo()
-        return CombinerInfo(self._id if is_crowded else b"", crowd, self._id, distance_ms, self._extra_ms(crowd))
+        return CombinerInfo(self._id if is_crowded else b"", crowd, self._id, distance_ms, extra_ms * is_crowded)
 
     def note_round(self, head: Head, offered: list[Proposal]) -> None:
         self.note_head(head.combining)
@@ -117,11 +120,11 @@ class Combiner:
         self.inbox.forget(offered)
         self.inbox.note_turn_given(head.combining.combiner)
 
-    def _extra_ms(self, crowd: int) -> int:
+    def _extra_ms(self) -> int:
         """A successor must fetch every post again, so on an overloaded fleet each takeover would cause the next."""
-        if crowd < HEAVY_CROWD or self._info.combiner != self._id:
+        if (crowd := crowd_of(self._info)) < HEAVY_CROWD or self._info.combiner != self._id:
             return 0
-        slow_s = max(self._last_round_s, self._env.now() - self._swapped_at) - keep_alive_s(crowd)
+        slow_s = max(self._last_round_s, self._env.now() - self._swapped_at) - keep_alive_s(crowd) - _USUAL_SWAP_S
         return min(MOST_EXTRA_MS, int(max(_EXTRA_KEPT * self._info.turn_ms, 1000 * _EXTRA_FACTOR * slow_s)))
 
     def _estimate(self, crowd: int) -> int:

@@ -14,7 +14,7 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, decode_post
 from bucketlog.tasks import Signal, stop
 from bucketlog.writer.bell import Bell
-from bucketlog.writer.pacing import LOOKBACK_S, crowd_delay_s, is_bell_in_use, shards_for, verdict_delay_s
+from bucketlog.writer.pacing import HEAVY_CROWD, LOOKBACK_S, crowd_delay_s, is_bell_in_use, shards_for, verdict_delay_s
 
 _FIRST_LOOKBACKS_ROUNDS = 24, 4
 _SHALLOW_LOOKBACK_S = 0.3
@@ -63,6 +63,7 @@ class Inbox:
         self.recent = recent
         self.last_post_at = self._env.now()
         self._has_listed = False
+        self._most_fetches = _MOST_FETCHES
         self._waiting: dict[bytes, tuple[Proposal, Post]] = {}
         self._turns: dict[bytes, Post] = {}  # by writer, in the order of asking
         self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
@@ -121,21 +122,29 @@ class Inbox:
         self._heard_at.pop(writer, None)
         self._heard_at[writer] = self._env.now()
 
-    def crowd(self) -> int:
+    def crowd(self, extra_s: float = 0) -> int:
         """The writers heard from within the time that one of them takes to post again."""
         since = (
             self._env.now()
             - max(crowd_delay_s(len(self._heard_at)), verdict_delay_s(len(self._heard_at)))
             - _CROWD_MEMORY_SLACK_S
+            - extra_s
         )
         while self._heard_at and self._heard_at[writer := next(iter(self._heard_at))] < since:
             del self._heard_at[writer]
         return len(self._heard_at) + len(self._unfetched)
 
     async def read_once(self, timeout_s: float) -> None:
-        """Wait until it has listed, and fetched what it found."""
+        """Wait until it has listed, and fetched what it found, which it does only for a small crowd."""
+        self._most_fetches = 0
         give_up_at = self._env.now() + timeout_s
-        while (self._fetchers or not self._has_listed) and self._env.now() < give_up_at:
+        while not self._has_listed and self._env.now() < give_up_at:
+            await self._arrived.wait(_LEAST_GAP_S)
+        self._unfetched = deque({names.first_id_of_post(key): key for key in self._unfetched}.values())  # the newest
+        if len(self._unfetched) < HEAVY_CROWD:
+            for _ in self._unfetched:
+                self._start_fetching()
+        while self._fetchers and self._env.now() < give_up_at:
             await self._arrived.wait(_LEAST_GAP_S)
 
     @property
@@ -213,9 +222,12 @@ class Inbox:
     def _note_listed(self, key: str) -> None:
         if self._is_new(key) and (id := names.first_id_of_post(key)) and not self.recent.has_decided(id):
             self._unfetched.append(key)
-            if len(self._fetchers) < _MOST_FETCHES:
-                self._fetchers[task := asyncio.create_task(self._fetch_all())] = None
-                task.add_done_callback(self._fetchers.pop)
+            if len(self._fetchers) < self._most_fetches:
+                self._start_fetching()
+
+    def _start_fetching(self) -> None:
+        self._fetchers[task := asyncio.create_task(self._fetch_all())] = None
+        task.add_done_callback(self._fetchers.pop)
 
     async def _fetch_all(self) -> None:
         while self._unfetched:

@@ -207,7 +207,8 @@ class Poster:
         await stop(*self._rings)
 
     def _answer_s(self, info: CombinerInfo) -> float:
-        return _ANSWER_S + 3 * info.distance_ms / 1000
+        overload_s = max(0, self._client.latency_s - self._client.distance_s - _SWAP_ALLOWANCE_S)  # which it may share
+        return _ANSWER_S + 3 * info.distance_ms / 1000 + overload_s
 
     def _patience_s(self, info: CombinerInfo) -> float:
         """Staggered so that the number of challengers starts near one and doubles at each step, up to a bound."""

@@ -20,6 +20,7 @@ from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Signal, stop
 from bucketlog.writer.bell import Bell
 from bucketlog.writer.combiner import Combiner
+from bucketlog.writer.pacing import HEAVY_CROWD
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.poster import Poster
 from bucketlog.writer.roles import Role, Swapper
@@ -39,7 +40,7 @@ _LOSSES_BETWEEN_RINGS = 4
 _LOSSES_TO_FIRST_RELEASE = 3  # whose combiner hears no bell, so only a won race takes its role
 _SUMMONS_TRIES = 2
 _HELD_BACK_S = 0.1
-_READ_FIRST_CROWD, _READ_FIRST_S = 100, 0.5
+_READ_FIRST_LATENCY_S, _READ_FIRST_S = 0.15, 0.5  # a far or overloaded writer would only be later for it
 
 
 class Writer:
@@ -285,7 +286,7 @@ class Writer:
         if self._may_keep_others_out():
             await self._bell.heard_once(_FRESH_FOR_SWAP_S + distance_s)
         is_deposing = self.role is Role.WRITER and (info.combiner or (info.holder and has_posted))
-        if not is_deposing or info.crowd >= _READ_FIRST_CROWD or distance_s >= _FAR_S:
+        if not is_deposing or info.crowd >= HEAVY_CROWD or self._client.latency_s >= _READ_FIRST_LATENCY_S:
             return [], None
         inbox = self._new_combiner(head.position).inbox
         try:
