@@ -73,6 +73,11 @@ the whole fleet in virtual time, all near, where CPU is free.
 With the combiner killed, the p99 was 1.48 to 1.67 s. The first three in line watch `head` every 50 ms, and most of the
 gap is the 0.42 s for which a live combiner may be silent.
 
+Real processes were slower than that: 3.6 to 4.3 s on twelve machines of 8 cores. A profile of the combiner there shows
+its rounds 0.13 s apart, against 0.07 s in virtual time, since one thread fetches, lists and judges. Its time goes to
+fetching posts (two fifths), judging (a third) and parsing listings (a fifth). The next step would be one post for all
+of a machine's writers, which we have not built.
+
 ## Wrong guesses
 
 The check of liveness draws fleets at random, with writers that never rest, write large commits, or are killed after each
@@ -84,6 +89,12 @@ write. It found most of these within its first hundred seeds.
 - **A takeover always named the new combiner.** Two short-lived writers then took turns at waiting out each other's term.
 - **A distance was the least of twelve requests.** In a burst those can all be listings, and a neighbour deposed the
   combiner for being slow. It is now 48.
+- **We counted a crowd by who had posted lately.** Writers that wait do not post, so after a stall the combiner took
+  1,400 of them for eight. Their patience shrank, and each challenger read the whole inbox before its swap, as it does for a
+  small crowd. On a host short of cores that never ended: 15,000 jobs stopped at 8,500. Now a stall lengthens the
+  combiner's memory, it asks in `head` for more time, and a challenger fetches nothing if it lists over 40 posts.
+- **We thought a turn was all that a large commit cost the others.** Each of them then decoded and indexed it before
+  its next small write, and beside 200,000 records their p99 was 7.1 s. Passing over it by its outline gave 2.3 and 2.8 s.
 - **A flag went into `head` as `true` where a number belonged,** which no reader could decode. The simulation showed it
   as a store that nobody could join.
 

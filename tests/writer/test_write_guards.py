@@ -112,6 +112,23 @@ async def test_a_write_that_was_in_doubt_when_its_work_was_suspended_is_saved_on
         assert (record.value, record.version, decision.totals) == (1, decision.commit, {b"n": b"1"})
 
 
+@virtual
+async def test_a_large_deletion_that_was_in_doubt_counts_only_the_records_that_it_removed():
+    with World(tuning=Tuning(large_keys=5)) as world:
+        a, b = await two_checkouts(world, timeout=5)
+        first = (await a.db.commit(put={"grant": "first"} | {f"p/{n}": n for n in range(20)})).commit
+        fence = TrustingFence(first, first + 100, world.bucket.heal)
+        upload = world.bucket.inject("hold", "PUT", "lineages/", client="a", count=1, when=lambda key: "/attach" in key)
+        deleting = a.spawn(checkout_of(a.db).commit(build_request(delete_prefix=["p/"]), [fence]))
+        await upload.reached()
+        await b.db.delete("p/7")
+        swap = world.bucket.inject("hang_reply", "PUT", "head", client="a", count=1)
+        upload.release()
+        await swap.reached()
+        world.bucket.inject("outage", client="a")
+        assert (await deleting).deleted == 19
+
+
 # Endings
 
 

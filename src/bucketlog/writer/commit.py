@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -45,6 +46,7 @@ class Committer:
         self._has_written = False
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
         self._decided_at = -math.inf
+        self._large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
         self.is_closed = False
 
     async def commit(
@@ -74,11 +76,9 @@ class Committer:
             return decision
         try:
             [[frame]] = [frames async for frames in self._replica.rounds(decision.round - 1, decision.round)]
-            changes = await self._replica.changes_in(frame)
         except Error:  # which would pass for "nothing was written"
             raise doubt from None
-        rows = zip(changes.keys, changes.values, changes.versions, strict=True)
-        return _with_effects(decision, request, {key: value for key, value, at in rows if at == decision.commit})
+        return _with_effects(decision, request, inline_writes(frame, decision.commit), self._large_in_doubt.get(doubt))
 
     async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
         """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
@@ -203,6 +203,9 @@ class Committer:
                 attachment, large = write.request.attachment if write.request else "", write.large
                 try:
                     decision = await self._decide(write, timeout_s)
+                except OutcomeUnknown as doubt:
+                    self._large_in_doubt[doubt] = large
+                    raise
                 finally:
                     self.writer.builder.preparations.own.pop(attachment, None)
             except (Overtaken, Corrupt) as error:
