@@ -19,6 +19,8 @@ _CLAIM_SLACK_S = 1.5  # the bucket's clock is known to about a second
 
 
 class TransactionRuns:
+    """Runs one transaction's function until its writes are saved, or its time is up."""
+
     def __init__(self, checkout: Checkout, save: Callable[[Request], Awaitable[Saved]], message: str) -> None:
         self._checkout = checkout
         self._save = save

@@ -50,6 +50,7 @@ class Saved(Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def of(cls, decision: Decision, has_prefixes: bool = False) -> "Saved":
+        """The result of a write that the log accepted."""
         totals = {key.decode(): decode_value(total) for key, total in decision.totals.items() if key < SYSTEM}
         return cls(decision.commit, decision.lineage.hex(), totals, decision.deleted if has_prefixes else None)
 
@@ -75,6 +76,7 @@ class Position(Struct, frozen=True):
 
     @classmethod
     def of(cls, position: log_position.Position) -> "Position":
+        """The log's own position, with its lineage and digest in hex."""
         return cls(position.commit, position.lineage.hex(), position.digest.hex())
 
 

@@ -34,6 +34,8 @@ def contended_key(view: LocalView, request: Request) -> bytes | None:
 
 
 class Turn:
+    """One ticket in a key's queue, from joining it until the write that ends the turn."""
+
     def __init__(self, checkout: Checkout, key: bytes) -> None:
         self._checkout = checkout
         self._queue = _queue_of(key)

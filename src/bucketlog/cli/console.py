@@ -24,6 +24,8 @@ class ReaderLeft(Exception):
 
 
 class Console:
+    """All that a command prints or asks, as text or as JSON."""
+
     def __init__(self, is_json: bool, is_quiet: bool = False) -> None:
         self.is_json = is_json
         self.is_quiet = is_quiet

@@ -25,6 +25,8 @@ optional = suppress(asyncio.CancelledError, KeyboardInterrupt)
 
 
 class Session:
+    """One run of a command."""
+
     def __init__(self, args: Namespace, console: Console) -> None:
         self.args = args
         self.console = console

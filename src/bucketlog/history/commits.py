@@ -41,6 +41,8 @@ class Query(Struct, kw_only=True):
 
 
 class CommitLog(reading.Resumable[list[Commit]]):
+    """The commits that match a query, in batches."""
+
     def __init__(self, checkout: Checkout, query: Query) -> None:
         self._checkout = checkout
         self._archive = Archive(checkout, keeps=False)

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 
 class Change(Struct, frozen=True, gc=False):
+    """A key's new value, or its deletion, in one commit."""
+
     key: str
     value: Any  # None for a deletion
     deleted: bool
@@ -26,6 +28,8 @@ Event = Change | LineageChanged
 
 
 class Commit(Struct, frozen=True):
+    """One entry of the log: who made it, when, why, and what it changed."""
+
     commit: int
     lineage: str
     time: float  # Unix seconds, by the bucket's clock

@@ -85,6 +85,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
             encode_args(self.args)
 
     def retry_delay_s(self, failures: int) -> float:
+        """The wait after that many failures. It doubles with each, up to a limit."""
         return min(self.backoff * 2.0 ** (failures - 1), max(self.backoff, LONGEST_BACKOFF_S))
 
 

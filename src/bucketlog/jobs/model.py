@@ -60,6 +60,7 @@ class Job(Struct, frozen=True):
 
     @property
     def has_ended(self) -> bool:
+        """Whether it is neither pending nor running."""
         return self.state not in ("pending", "running")
 
 

@@ -13,6 +13,8 @@ Listener = Callable[[WorkEvent], object]
 
 
 class Reporter:
+    """Passes one runner's events and warnings on, without making it wait."""
+
     def __init__(self, checkout: Checkout, on_event: Listener | None, calls_on_loop: bool) -> None:
         """An async caller's listener may use the loop, which is that caller's own, so it is called there."""
         self._checkout = checkout

@@ -36,6 +36,8 @@ class _Stretches(Struct, array_like=True):
 
 
 class SharedRuns:
+    """The runs in the machine's cache, from which a checkout copies one rather than build it."""
+
     def __init__(self, files: SharedFiles) -> None:
         self._files = files
 

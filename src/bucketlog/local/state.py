@@ -33,6 +33,8 @@ class CopyStatus(Struct, frozen=True):
 
 
 class CopyState(Struct, frozen=True, array_like=True, gc=False):
+    """The copy's position, the tables that hold its records, and when it was last confirmed."""
+
     position: Position
     parts: str  # the names of two table sets
     runs: str

@@ -78,6 +78,8 @@ def key_mark(key: bytes) -> bytes:
 
 
 class Frame(Struct, frozen=True, gc=False):
+    """One encoded round, whose body is decoded only when it is needed."""
+
     chain: bytes
     size: int
     previous: bytes

@@ -48,6 +48,8 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Head(Struct, frozen=True):
+    """One whole version of `head`."""
+
     position: Position
     combining: CombinerInfo
     frames: list[Frame]  # oldest first

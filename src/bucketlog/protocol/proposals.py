@@ -24,6 +24,8 @@ class RangeCheck(Struct, frozen=True, array_like=True):
 
 
 class Request(Struct, array_like=True):
+    """Changes and their preconditions, which are accepted or refused together."""
+
     writes: Writes = field(default_factory=Writes)
     expect: list[Expectation] = []
     fences: list[Expectation] = []  # grants that must be open: like `expect`, but refused as a lost lease

@@ -143,6 +143,8 @@ class _Stale(Unavailable):
 
 
 class Reset(LargeWrite):
+    """One replacement of the records, from the upload of its parts to its round."""
+
     def __init__(
         self,
         checkout: Checkout,

@@ -4,6 +4,8 @@ from msgspec import Struct
 
 
 class Snapshot(Struct, frozen=True):
+    """A snapshot in the bucket, and how much had to be uploaded for it."""
+
     commit: int
     lineage: str
     records: int  # leases and jobs included
@@ -14,6 +16,8 @@ class Snapshot(Struct, frozen=True):
 
 
 class Collection(Struct, frozen=True):
+    """What a collection deleted, or would delete."""
+
     objects: int  # deleted, or in a dry run, that would be
     bytes: int
     snapshots_dropped: int
@@ -22,6 +26,8 @@ class Collection(Struct, frozen=True):
 
 
 class Verification(Struct, frozen=True):
+    """What was checked and found sound, and whether the local copy needed repair first."""
+
     commit: int
     lineage: str
     repaired: bool  # the local copy was damaged, and has been restored from the bucket
@@ -30,6 +36,8 @@ class Verification(Struct, frozen=True):
 
 
 class Recovery(Struct, frozen=True):
+    """What a recovery found in the bucket, and what it did or would do."""
+
     finding: str  # for people: what is wrong with the bucket, and what may be lost
     from_commit: int  # whose records the new lineage starts with
     salvaged_commits: int  # that this checkout lacked, and the bucket still held
@@ -41,6 +49,8 @@ class Recovery(Struct, frozen=True):
 
 
 class Backup(Struct, frozen=True):
+    """What a backup now holds, and what it took to bring it up to date."""
+
     url: str
     commit: int  # the newest that it holds
     lineage: str
@@ -51,6 +61,8 @@ class Backup(Struct, frozen=True):
 
 
 class Move(Struct, frozen=True):
+    """Where the store now is, and what it took to move it."""
+
     url: str
     commit: int  # the first at the new place
     lineage: str

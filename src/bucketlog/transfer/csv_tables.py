@@ -190,6 +190,8 @@ class _Header(Struct, frozen=True):
 
 
 class CsvRows(Struct, frozen=True, tag=True):
+    """How to turn the rows of one table into records."""
+
     dialect: Dialect
     columns: list[str]
     unnamed: list[str]  # often only a spreadsheet's spare columns, so their empty cells are left out

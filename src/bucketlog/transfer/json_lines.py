@@ -35,6 +35,8 @@ _decode_document = json.Decoder(dict[str, Any]).decode
 
 
 class JsonLines(Struct, frozen=True, tag=True):
+    """How to turn the lines of one input into records."""
+
     key: str | None  # the field that holds a plain document's key; None for lines of {"key", "value"}
     prefix: str
 

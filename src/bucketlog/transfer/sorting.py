@@ -65,6 +65,8 @@ class Run(Struct):
 
 
 class Sort(Struct, tag=True):
+    """The job of parsing one chunk and sorting it into a run."""
+
     layout: JsonLines | CsvRows
     chunk: Chunk
 

@@ -31,6 +31,8 @@ def name_of(input: bytes) -> str:
 
 
 class Workspace:
+    """An import's folder, with its tables and its notes of finished work."""
+
     def __init__(self, table_set: TableSet, lock: Descriptor | None = None) -> None:
         self.table_set = table_set
         self._lock = lock

@@ -23,6 +23,8 @@ _MOST_COPIED_BYTES = 32 << 10
 
 
 class Bell:
+    """Rings for this process's posts, and listens for those of others."""
+
     def __init__(self, client: BucketClient, store_id: bytes, on_ring: Callable[[], None] = lambda: None) -> None:
         self._client = client
         self._store_id = store_id

@@ -36,6 +36,8 @@ _REMEMBERED_ROUNDS = 128  # a post is judged only if its writer has seen one of 
 
 
 class Combiner:
+    """One spell in the role: its inbox, and what its next round says about who combines."""
+
     def __init__(
         self, id: bytes, client: BucketClient, local: LocalCopy, bell: Bell, at: Position, arrived: Signal
     ) -> None:

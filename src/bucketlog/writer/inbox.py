@@ -52,6 +52,8 @@ class _Shard:
 
 
 class Inbox:
+    """Other writers' proposals, from when they are found until a round decides them."""
+
     def __init__(
         self, client: BucketClient, bell: Bell, store_id: bytes, recent: RecentRounds, arrived: Signal
     ) -> None:

@@ -42,6 +42,8 @@ class Log(Protocol):
 
 
 class LargeWrite(abc.ABC):
+    """A write that was prepared at one position, and takes in later changes until its round."""
+
     keeps_turn = False  # its caller needs the next swap too
 
     def __init__(self, at: Position) -> None:

@@ -101,6 +101,8 @@ class Write(WriteState):
 
 
 class PendingWrites:
+    """Holds each write until a round gives its verdict, or it is given up."""
+
     def __init__(self, replica: Replica, env: Environment) -> None:
         self._replica = replica
         self._env = env

@@ -48,6 +48,8 @@ _LEAST_TURN_S, _LONGEST_TURN_S = 0.4, 20.0
 
 
 class Poster:
+    """Posts this process's writes, and says when to poll, post again or take over."""
+
     def __init__(
         self, client: BucketClient, replica: Replica, pending: PendingWrites, bell: Bell, work: Signal
     ) -> None:

@@ -32,6 +32,8 @@ class Agenda(Struct):
 
 
 class RoundBuilder:
+    """Chooses the proposals for a round, and has them judged against the local copy."""
+
     def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, progressed: Signal) -> None:
         self._client = client
         self._tuning = client.env.tuning

@@ -12,6 +12,8 @@ from bucketlog.tasks import stop
 
 
 class Sealer:
+    """Uploads one segment at a time, while rounds go on."""
+
     def __init__(self, client: BucketClient) -> None:
         self._client = client
         self._upload: asyncio.Task[SegmentRef | None] | None = None

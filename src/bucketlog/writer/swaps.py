@@ -19,6 +19,8 @@ _ROUNDS_BETWEEN_OPENINGS = 32
 
 
 class Swaps:
+    """This process's tries at replacing `head`, and the races that it has lost."""
+
     def __init__(
         self, client: BucketClient, local: LocalCopy, replica: Replica, pending: PendingWrites, builder: RoundBuilder
     ) -> None:
