@@ -22,7 +22,8 @@ from bucketlog.protocol.records import SYSTEM, Changes, State, Writes
 
 _BATCH_JOBS: Final = 500
 
-JobEdit = Callable[[HoldsEdit, JobEntry, float], Request]  # it gives the changes that are not in the `HoldsEdit`
+# It gives the changes that are not in the `HoldsEdit`, or None if the job is as wanted already.
+JobEdit = Callable[[HoldsEdit, JobEntry, float], Request | None]
 
 
 def cancellation(entry: JobEntry, now: float) -> Request | None:
@@ -46,14 +47,14 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
     return replace(request, writes=writes, expect=[*request.expect, (grant_key, entry.generation)])
 
 
-def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     if request := cancellation(entry, now):
         edit.assume(entry.id, request)
         edit.drop_holds(entry.id, entry.stored)
-    return request or Request()
+    return request
 
 
-def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     """A job that ended without a result gets its attempts and retries anew. One that is delayed is due now."""
     stored = entry.settled(now)
     if entry.is_held:
@@ -63,7 +64,7 @@ def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
     if stored.state != "pending":
         stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None, reason=None)
     elif stored.due_at is None:
-        return Request()
+        return None
     edit.revive(entry.id, stored)
     return Request(message=f"retry job {entry.id}")
 
@@ -72,7 +73,7 @@ def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float) -
     """One commit for those of the jobs that are not as wanted already. None if all are."""
     edit = HoldsEdit(view, now)
     requests = [change(edit, entry, now) for id in ids if (entry := ledger.load(view, id))]
-    request = ledger.joined(Request(), *requests, edit.request())
+    request = ledger.joined(Request(), *filter(None, requests), edit.request())
     return request if request.writes.keys else None
 
 
@@ -111,12 +112,12 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
     ids, size = list(order.static_order())[:: -1 if change is cancel else 1], len(jobs) if dry_run else _BATCH_JOBS
     batch: list[str] = []
 
-    def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request:
+    def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
         with suppress(Conflict):
-            if selection.holds(entry.show(now), change) and (request := change(edit, entry, now)).message:
+            if selection.holds(entry.show(now), change) and (request := change(edit, entry, now)):
                 batch.append(entry.id)
                 return replace(request, message=f"{change.__name__} jobs")
-        return Request()
+        return None
 
     def plan(view: LocalView) -> Request | None:
         batch.clear()
