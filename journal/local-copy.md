@@ -112,7 +112,9 @@ scan that is left half read would no longer guard its range.
 
 **Large values.** *Wrong guess:* that something held on to them. Python held 80 MB, and glibc the rest, in an arena for
 each thread. One arena left 235 MB and a fixed `mmap` threshold 127 MB, but those are the host program's settings. A
-compaction of large values now ends with `malloc_trim`, which changes no setting.
+compaction of large values now ends with `malloc_trim`, which changes no setting. That leaves the top of each arena, so
+the number of threads still counts. A snapshot's eight uploads each read their part on a thread, and the writer then kept
+230 to 425 MB in six runs. With one part read at a time it has 9 threads in place of 13, and kept 240 to 275 MB in four.
 
 ## The machine's cache
 

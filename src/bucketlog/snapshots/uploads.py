@@ -1,5 +1,6 @@
 """Puts a whole set of parts, and the manifest that lists them, in the bucket."""
 
+import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -73,10 +74,13 @@ class Uploader:
 
     async def _send(self, parts: Sequence[Table], at: Position) -> None:
         env, total = self._client.env, self.bytes + sum(part.ref.size for part in parts)
+        reading = asyncio.Lock()  # or each lane would start a thread, and glibc keeps memory for every thread
 
         async def send(part: Table) -> None:
             key = names.new_object("parts", at, env.random)
-            await self._client.create(key, await env.offload(part.read))
+            async with reading:
+                content = await env.offload(part.read)
+            await self._client.create(key, content)
             self._keys[part.ref.checksum] = key
             self.parts, self.bytes = self.parts + 1, self.bytes + part.ref.size
             self._progress(self.bytes, total)
