@@ -121,7 +121,7 @@ def _check_causes(history: History, jobs: Jobs) -> None:
     def may_have_lost_a_lease(process: str, until: float) -> bool:
         """Any will do: a write from a pool is fenced by all the leases that its process has open."""
         cancelled = {job for job, cancel in jobs.entering("cancelled") if cancel.at <= until}
-        cancelled |= _cancelled_by_rewinds(history, until)
+        cancelled |= _cancelled_by_rewinds(history, jobs, until)
         held = [each for each in history.all(Started) if each.process == process and each.at <= until]
         return was_troubled(process, -math.inf, until) or any(not each.job or each.job in cancelled for each in held)
 
@@ -144,12 +144,19 @@ def _check_causes(history: History, jobs: Jobs) -> None:
             history.fail("job spent", f"job {job} failed for want of a lease, though its runner was sound")
 
 
-def _cancelled_by_rewinds(history: History, until: float) -> set[str]:
+def _cancelled_by_rewinds(history: History, jobs: Jobs, until: float) -> set[str]:
+    """A job that had already saved its result had no lease for the rewind to end."""
     rewinds = [
         (it.rewound_to, it.commit) for it in history.log.values() if it.rewound_to is not None and it.at <= until
     ]
-    undone = (sent for commit, sent in history.write_at.items() if any(to < commit < at for to, at in rewinds))
-    return {job["id"] for sent in undone if sent.put for job in sent.submit}
+    return {
+        job["id"]
+        for to, at in rewinds
+        for commit, sent in history.write_at.items()
+        if sent.put and to < commit < at
+        for job in sent.submit
+        if not any(result < at for result in jobs.results.get(job["id"], ()))
+    }
 
 
 def _commit(entry: Logged) -> int:

@@ -7,9 +7,9 @@ from typing import Any
 
 from bucketlog import aio
 from bucketlog.errors import Error, LeaseLost
-from bucketlog.jobs.attempt import FAREWELL_S
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
+from bucketlog_lab.checker.events import Troubled
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import SECRET, Activity, Client
 from bucketlog_lab.simulation.loop import running_loop, true_time
@@ -141,17 +141,23 @@ def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefi
 
 async def work(client: Client) -> None:
     rng, control = client.rng, WorkControl()
+    stopped_at: list[float] = []
     with suppress(Error):
         await submit(client)
 
     def stop() -> None:
-        client.stage.note_trouble(client.name, FAREWELL_S)  # it may take a new lease before it gives up
+        stopped_at.append(true_time())
+        client.stage.note_trouble(client.name)
         control.stop()
 
     running_loop().call_later(rng.uniform(3, 15), rng.choice((control.drain, control.drain, stop)))
     jobs = definitions(client, scheduled=client.stage.world.seed % 4 == 0)
-    with client.operation("work"):
-        await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
+    try:
+        with client.operation("work"):
+            await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
+    finally:
+        if stopped_at:  # it may take a new lease until it gives up, but its process's next runner is sound
+            client.stage.events.append(Troubled(began=stopped_at[0], at=true_time(), process=client.name))
 
 
 async def restart_own_job(client: Client) -> None:

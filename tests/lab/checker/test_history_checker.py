@@ -87,7 +87,19 @@ def slots(*times):
 EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
 SUBMITTED_AND_REWOUND = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), logged(2, rewound_to=0)]
 
+
+def neighbour_loses_its_lease(*before_rewind):
+    """A rewind undoes job j, and job k of the same runner then fails for want of a lease."""
+    both = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), *attempt(2, 2), *attempt(3, 3, job="k")]
+    failure = [Raised(at=7, generation=3, error="LeaseLost"), logged(6, at=8, jobs={"k": "failed"})]
+    return [*both, *(before_rewind or [logged(4, at=4)]), logged(5, at=6, rewound_to=0), *failure]
+
+
 BAD = {
+    "a rewind of a finished job is taken for a cause": (
+        "job spent",
+        neighbour_loses_its_lease(*saved("r", 4, 4, lease="job/j", generation=2, job="j")),
+    ),
     "a bound is passed": ("bound ignored", saved("x", 1, 1, add={"a": -1}, at_least={"a": 0})),
     "a bound that holds refuses": ("groundless conflict", refused("x", 1, "Conflict", add={"a": 1}, at_most={"a": 1})),
     "a total is wrong": (
@@ -266,6 +278,7 @@ GOOD = {
     "a job goes on under a new grant": [*EXPIRED, logged(3, author="a", granted=["job/j"]), *job_write(4, 2)],
     "a second rewind brings back a job's records": [*SUBMITTED_AND_REWOUND, logged(3, rewound_to=1), *attempt(4, 9)],
     "a job goes on after another runner has handed it back unstarted": resumed_after("b"),
+    "a rewind of a running job fences its neighbour's pool": neighbour_loses_its_lease(),
     "a delayed job waits": [*attempt(1, 301), Due(job="j", at=300)],
     "each slot runs once": slots(10, 70, 130),
     "an offline read is behind": [*A1_THEN_A2, get("a", (1, 1), 1, 50)],
