@@ -73,13 +73,13 @@ async def test_a_store_of_short_lived_writers_stays_bounded(follow):
 async def test_scripts_that_end_in_the_middle_of_every_snapshot_still_get_one(seed):
     with World(seed, tuning=UNASKED) as world:
         # Only the manifest is slow, so that a snapshot takes 3 s however many parts it happens to have.
-        world.bucket.inject("latency", "PUT", seconds=3, when=lambda key: "/snapshots/" in key)
+        slow = world.bucket.inject("latency", "PUT", seconds=3, when=lambda key: "/snapshots/" in key)
         for _ in range(12):
             node = await world.start("a")
             await fill(node.db, 30)
             await asyncio.sleep(1)
             await node.db.close()
-        assert len(head_of(world).index.snapshots) > 1
+        assert slow.fired and len(head_of(world).index.snapshots) > 1
 
 
 @virtual
@@ -239,10 +239,14 @@ async def test_the_fleet_slows_its_polls_when_large_and_speeds_up_when_it_shrink
         await asyncio.sleep(120)
         polls = world.bucket.count("GET", "head")
         await asyncio.sleep(200)
-        assert world.bucket.count("GET", "head") - polls < 200 * 32 * 0.75
+        assert world.bucket.count("GET", "head") - polls < 200 * 8 * 1.25
         for feed, node in zip(feeds[1:], nodes[1:], strict=True):
             feed.cancel()
             await node.db.close()
         await until(lambda: head_of(world).index.poll_s == 1, limit_s=150)
         assert len(world.bucket.keys("census/")) < 40
+        await asyncio.sleep(150)  # `poll_s` is only for release 0.1.0: the follower itself must speed up too
+        polls = world.bucket.count("GET", "head")
+        await asyncio.sleep(30)
+        assert world.bucket.count("GET", "head") - polls > 30 / 0.3 * 0.9
         feeds[0].cancel()

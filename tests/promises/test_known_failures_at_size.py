@@ -86,8 +86,7 @@ async def test_litestream_a_restore_outlasts_cut_bodies_a_silent_stream_and_thro
 @virtual
 async def test_litestream_an_idle_fleets_bill_does_not_grow_with_history(segments):
     """https://github.com/benbjohnson/litestream/issues/234"""
-    # With a budget that fits the fleet, the census makes no commit, and so the store is really idle.
-    with World(tuning=Tuning(seal_bytes=1, inline_min_bytes=0, inline_recent_s=0, least_polls_per_s=1850)) as world:
+    with World(tuning=Tuning(seal_bytes=1, inline_min_bytes=0, inline_recent_s=0)) as world:
         await store_with_segments(world, segments)
         nodes = [await world.start(f"m{n}") for n in range(200)]
 

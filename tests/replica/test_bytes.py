@@ -30,7 +30,7 @@ def log_bytes(world):
 
 @pytest.mark.parametrize(
     ("gap_s", "value_bytes", "distance_s", "poll_interval", "most_times"),
-    [(0.5, 200, 0.04, None, 2.5), (0.02, 8000, 0.2, None, 2), (0.02, 8000, 0.2, 3, 1.3), (0.5, 200, 0.04, 15, 1.5)],
+    [(0.5, 200, 0.04, None, 2.5), (0.02, 8000, 0.2, None, 1.7), (0.02, 8000, 0.2, 3, 1.3), (0.5, 200, 0.04, 15, 1.4)],
 )
 @virtual
 async def test_a_follower_downloads_little_more_than_the_log(gap_s, value_bytes, distance_s, poll_interval, most_times):

@@ -10,7 +10,7 @@ from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
-PACE_S = Tuning().quickest_poll_s
+PACE_S = 0.3  # not read from `Tuning`, or a default that multiplied the bill would pass
 
 
 async def requests_per_s(world, seconds, reading=()):
