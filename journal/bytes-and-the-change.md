@@ -30,6 +30,10 @@ and a hot log's polls ask for 4 kB extra. In virtual time that took the far site
 1.3 kB a second more; a guess that is never short gave 0.71 s. The table's trial, with one near writer, shows no
 such gain at p99, where the first poll of a peak is still short. A poll that somebody waits for asks for 16 kB extra.
 
+Real processes did not bear that gain out. On twelve machines, one `everyday` run before the change (296e577) had a p99 of
+0.91 s, 1.20 s at the far site, with $505 of transfer. Two after it (fc55f42) had 0.89 s, 1.16 and 1.26 s at the far site,
+with about $695. So the far site's tail has another cause, which we have not found, and this is the first spending to reconsider.
+
 Each follower also read all of `head` about once a minute, to see whether upkeep was due. In a large fleet most now look
 far less often.
 
