@@ -15,7 +15,10 @@ ON_BOTH_LOOPS = True
 WAIT = {"timeout_s": 30}
 ETAG = '"abc"'
 OK = reply(body=b"0123456789", etag=ETAG)
-ENTRY = "<Contents><Key>{}</Key><LastModified>T</LastModified><ETag>&quot;e&quot;</ETag><Size>3</Size></Contents>"
+DATE = "2027-01-05T18:49:18.000Z"
+ENTRY = (
+    f"<Contents><Key>{{}}</Key><LastModified>{DATE}</LastModified><ETag>&quot;e&quot;</ETag><Size>3</Size></Contents>"
+)
 COMPLETE = "<IsTruncated>false</IsTruncated>"
 
 
@@ -124,6 +127,7 @@ async def test_a_doubtful_write_is_unknown(scripted, answer):
         listing(COMPLETE + ENTRY.format("p/k") + ENTRY.format("p/l")[:-5]),
         listing(COMPLETE + ENTRY.format("p/k").replace("<Contents>", "<Contents >")),
         listing(COMPLETE + ENTRY.format("p/k").replace(">3<", ">many<")),
+        listing(COMPLETE + ENTRY.format("p/k").replace("01-05", "01,05")),
         listing(COMPLETE + ENTRY.format("p/k") + "<Contents><Key>p/l</Key></Contents>"),
     ],
     ids=lambda _: "",
@@ -136,7 +140,7 @@ async def test_a_doubtful_listing_is_not_an_empty_one(scripted, answer):
 @pytest.mark.parametrize(("encoding", "key"), [("<EncodingType>url</EncodingType>", "a b%&"), ("", "a+b%25&")])
 async def test_listed_keys_are_unescaped_only_if_the_server_escaped_them(scripted, encoding, key):
     bucket, _ = scripted(listing(COMPLETE + ENTRY.format("p/") + ENTRY.format("p/a+b%25&amp;") + encoding))
-    assert await bucket.list("", **WAIT) == Page([Listed(key, '"e"', 3, "T")], None)
+    assert await bucket.list("", **WAIT) == Page([Listed(key, '"e"', 3, DATE)], None)
 
 
 async def test_a_batch_that_was_partly_refused_is_not_deleted(scripted):

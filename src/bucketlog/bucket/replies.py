@@ -2,6 +2,7 @@
 
 import re
 from contextlib import suppress
+from datetime import datetime
 from typing import TYPE_CHECKING, Final
 from urllib.parse import unquote_plus
 
@@ -94,6 +95,7 @@ def _entries(contents: bytes, url_encoded: bool, store_prefix: str, prefix: str)
             key = unquote_plus(key)
         if not key.startswith(wanted):
             raise ValueError(key)
+        datetime.fromisoformat(modified)  # a listing has no checksum, and one with a garbled date is a failed read
         if len(key) > skip:  # consoles make an empty object to stand for the store's folder
             entries.append(Listed(key[skip:], _quoted(etag), int(size), modified))
     return entries
