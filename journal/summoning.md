@@ -78,6 +78,33 @@ its rounds 0.13 s apart, against 0.07 s in virtual time, since one thread fetche
 fetching posts (two fifths), judging (a third) and parsing listings (a fifth). The next step would be one post for all
 of a machine's writers, which we have not built.
 
+## With real processes
+
+The first seven rows are medians of three runs, with 1325c1f and 9a3f688 in turn on a quiet host of 32 cores unless
+stated. The rest are not like for like: 0.1.0 ran once on
+[a shared host](reference-fleet.md#1325c1f-on-the-reference-fleet), and the new code on 8-core machines.
+[Performance](../docs/performance.md) has the commands, ranges and targets.
+
+| | 0.1.0 | Standing |
+|---|---|---|
+| A burst, all saved | 8.7 s | 6.9 s |
+| The same, all near | 4.4 s | 5.5 s |
+| The same with the combiner killed, saved p99 | 2.2 s | 2.7 s |
+| A lone commit each second, p50 | 0.08 s | 0.10 s |
+| The same every 1.5 s, side by side on a shared host | 0.10 s | 0.08 s |
+| 64 tasks, commits a second | 570 | 631 |
+| Transfers a second, by `transact` and by `at_least` | 36, and none | 37 and 544 |
+| Everyday wait for saved, p50 / p99 | 0.78 / 1.82 s | 0.26 / 0.82 s |
+| A far writer beside one that never rests | One write in 13 s | p99 1.65 s |
+| The near p50 beside far, slow and exiting guests | 7, 4 and 3 times | 1.24, 0.96 and 1.61 times |
+| 100,000 gathered puts; 10,000 leases | 10,000 saved; 60 kept | All |
+
+The far writer no longer starves, but a near crowd on one host got slower, and `sustained` there fell from 1,648 to 1,261
+a second. The burst kept twice as many cores busy, which virtual time could not show. We have not profiled that run.
+
+On the twelve machines, b2c34c3 took 4.7 to 5.0 s for the near burst, which is slower than the earlier commits above. Its
+`sustained` made 1,228 a second, where an earlier run had made 1,915. We do not know whether the code or the machines changed.
+
 ## Wrong guesses
 
 The check of liveness draws fleets at random, with writers that never rest, write large commits, or are killed after each
