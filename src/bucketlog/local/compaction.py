@@ -285,7 +285,7 @@ def _first_to_merge(runs: Sequence[Table], tuning: Tuning) -> int | None:
     newer = sum(run.ref.count for run in runs)
     for number, run in enumerate(runs):
         newer -= run.ref.count
-        is_small = newer + run.ref.count <= tuning.tail_changes
+        is_small = 2 * run.ref.count <= tuning.tail_changes
         if newer >= (_SMALL_MERGE_RATIO if is_small else _MERGE_RATIO) * run.ref.count:
             return number
     return None
