@@ -103,7 +103,18 @@ The far writer no longer starves, but a near crowd on one host got slower, and `
 a second. The burst kept twice as many cores busy, which virtual time could not show. We have not profiled that run.
 
 On the twelve machines, b2c34c3 took 4.7 to 5.0 s for the near burst, which is slower than the earlier commits above. Its
-`sustained` made 1,228 a second, where an earlier run had made 1,915. We do not know whether the code or the machines changed.
+`sustained` made 1,228 a second, where an earlier run had made 1,915. To learn whether the code or the
+machines had changed, we ran four versions in turn on two such clusters, in opposite orders, with 15 s of `sustained`:
+
+| Version | `sustained`, a second | Near burst, all saved | Its visible p99 |
+|---|---|---|---|
+| 296e577 | 2,014 and 1,851 | 3.76 and 3.86 s | 1.27 and 1.05 s |
+| 92320e0 | 2,035 and 1,529 | 4.44 and 4.66 s | 1.65 and 1.45 s |
+| b2c34c3 | 2,043 and 1,747 | 4.02 and 4.35 s | 1.48 and 1.20 s |
+| b2c34c3 without c3fc53f's generous guesses | 2,345 and 1,676 | 3.76 and 4.13 s | 1.14 and 1.20 s |
+
+So most of the drop was not the code: the same commit made 1,228 and 1,747 on the same machines minutes apart, though the
+first run was twice as long. The generous guesses may cost the burst 0.2 s, but two runs each cannot settle that.
 
 ## Wrong guesses
 
