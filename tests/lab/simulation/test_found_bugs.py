@@ -262,16 +262,20 @@ async def test_a_read_that_fails_just_as_it_is_cancelled_leaves_no_stray_error()
         assert running_loop().errors == []
 
 
+async def leave_b_behind_with_a_damaged_trigger(world):
+    a, b = await world.start("a"), await world.start("b", follow=False)
+    await b.db.close()
+    await a.db.put("k", 1)
+    database = b.machine.path / ".bucketlog/state/state.db"
+    with closing(sqlite3.connect(database)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+
+
 @virtual
 async def test_a_repair_replaces_a_database_whose_damage_only_a_write_meets():
     with World() as world:
-        a, b = await world.start("a"), await world.start("b", follow=False)
-        await b.db.close()
-        await a.db.put("k", 1)
-        database = b.machine.path / ".bucketlog/state/state.db"
-        with closing(sqlite3.connect(database)) as connection:
-            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+        await leave_b_behind_with_a_damaged_trigger(world)
         with mock.patch.object(StateDb, "_is_damaged", return_value=False):  # as when SQLite's own check passes
             b = await world.start("b", follow=False, max_staleness=0)
             assert (await b.db.get("k")).value == 1
@@ -314,13 +318,7 @@ async def test_a_rewind_that_collection_overtakes_does_not_miss_the_jobs_that_it
 @virtual
 async def test_damage_that_only_applying_a_round_meets_is_repaired():
     with World() as world:
-        a, b = await world.start("a"), await world.start("b", follow=False)
-        await b.db.close()
-        await a.db.put("k", 1)
-        database = b.machine.path / ".bucketlog/state/state.db"
-        with closing(sqlite3.connect(database)) as connection:
-            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+        await leave_b_behind_with_a_damaged_trigger(world)
         b = await world.start("b")
         await b.db.sync()
         assert (await b.db.get("k")).value == 1
