@@ -11,14 +11,23 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 |---|---|---|
 | **The log** | | |
 | [One head](one-head.md) | Why one object orders everything | |
-| [What `head` carries](head-contents.md) | Why the newest rounds are inside it | The guesses are now [small](bytes-and-the-change.md). |
+| [What `head` carries](head-contents.md) | Why the newest rounds are inside it | A poll no longer guesses: it is [exact](exact-polls.md). |
 | [Sharing a machine](sharing-a-machine.md) | How a machine's checkouts follow the log once | |
-| [The poll budget](poll-budget.md) | Who may poll how often | |
-| [Bytes and the change](bytes-and-the-change.md) | How much a poll, a swap and a rewind move | |
+| [The poll budget](poll-budget.md) | Who may poll how often | The census is now [exact](exact-polls.md#counting-the-machines). |
+| [Bytes and the change](bytes-and-the-change.md) | How much a poll, a swap and a rewind move | A small rewind's round now [says so](costs-follow-the-answer.md#rewinds-and-imports). |
+| [Costs that follow the answer](costs-follow-the-answer.md) | Compaction beside a combiner, paged and announced commits, transactions that share rounds, hefty puts, many watches, and slow links | |
+| [Exact polls](exact-polls.md) | How `head` is laid out in format 2, and how machines are counted | |
+| [Full links](full-links.md) | How a lagging follower fetches each byte once, and how a round is encoded | |
 | [Lineages](lineages.md) | How histories and leases are told apart | |
 | [The baseline](baseline.md) | What direct swaps can do | Its figures for combining predate the [bell](../docs/architecture.md#the-write-path). |
 | [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It [rings the bell](summoning.md), and a combiner stands by. |
-| [Summoning](summoning.md) | How far, large and slow writers get through | |
+| [Summoning](summoning.md) | How far, large and slow writers get through | Near writers now [post too](two-machines.md), and names [hold posts](sealed-names.md). |
+| [Two machines](two-machines.md) | Why all writers post, and how the writer and the poller are shaped | |
+| [Answers](answers.md) | How a writer learns its verdict when its link cannot carry the log | |
+| [Sealed names](sealed-names.md) | How requests and reads leave the combiner's chain | |
+| [The CPU of a small commit](cpu-of-a-commit.md) | What was trimmed from a write, and what gets keep | |
+| [Crowds](crowds.md) | How a burst begins without a collapse, how overload queues, and why each process posts for itself | |
+| [A round's budget](round-budget.md) | How one write is kept from harming others | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | **Storage** | | |
@@ -32,9 +41,12 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
 | [One live store](one-live-store.md) | Homes, backups and moves | |
-| [Import](import.md) | Parsing, sorting and resuming | |
+| [The upgrade](upgrade.md) | How a live store changes its format | |
+| [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
+| [Secrets](secrets.md) | What is masked, where, and how a job is erased | |
 | [Reading the past](reading-the-past.md) | How old records are found, and what a revert may undo | |
+| [False reads](false-reads.md) | What proves damage or absence, and how slow is told from dead | |
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
@@ -43,18 +55,23 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
 | [Jobs at scale](jobs-at-scale.md) | How a completion carries the next claim, and what a job costs the fleet | |
-| [Schedules](schedules.md) | Whose schedule and whose clock count | |
-| [Jobs that wait for jobs](pipelines.md) | Dependencies, limits, the roll call and logs | |
+| [Schedules](schedules.md) | Whose schedule and whose clock count | Only `apply` [starts one](steering.md). |
+| [Who steers the fleet](steering.md) | What a runner's files may change, and a runner whose code is replaced | |
+| [Jobs that wait for jobs](pipelines.md) | Dependencies, limits, the table of states, the roll call and logs | |
+| [On call](on-call.md) | How a lease is broken, hung work shows, and places in line are cleared | |
 | **The code** | | |
-| [Start-up](start-up.md) | What a command imports | The central table of options is [gone](reshaping.md#the-command-line). |
+| [Start-up](start-up.md) | What a command imports, and how it gets keys and connections | The central table of options is [gone](reshaping.md#the-command-line), and the package now loads on first use. |
+| [The hand-off](hand-off.md) | How an open process runs a script's commands, and nothing lands twice | |
 | [The code review](code-review.md) | What a second reader found | A large commit no longer costs a lease: see [renewals](renewals.md). |
 | [Reshaping](reshaping.md) | How the packages were cut, and the old names | |
 | **Testing** | | |
 | [The test store](test-store.md) | How it stays fast and right | |
+| [Promises and their tests](promises-and-tests.md) | Why each holds, and which failures of other systems are retold | |
 | [The simulation](simulation.md) | How faults are searched and judged | |
 | [Chaos runs](chaos.md) | What real processes add | |
 | [The check from outside](promise-check.md) | What the manual alone promises | Decimals are now exact, repeated JSON fields are refused, and a transaction's timeout covers its wait for a turn. |
-| [Mutation](mutation.md) | Which guards no test holds | Its figures for the write path predate the bell. |
-| [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | |
+| [Mutation](mutation.md) | Which guards no test holds | The two state machines themselves are not mutated. |
+| [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | Peaks now come at random times. |
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
+| [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Many machines](many-machines.md) | What limits each workload | |

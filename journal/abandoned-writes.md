@@ -20,7 +20,35 @@ reply had just arrived was no longer among them. A transaction's queue ticket wa
 
 The abandoned ids are empty files in the checkout, so a script's next command finds them. Looking costs one `access`
 call a write. A cancelled write is also withdrawn at once, in the background, so that it does not stay open until
-somebody writes again. A process that is killed outright leaves no file, and the bounds in the guarantees apply to it.
+somebody writes again.
+
+## A process that is killed
+
+It can note nothing, so the note must come before the send. After `timeout -s KILL` or an OOM kill, a script's next write
+could still be overwritten by the last.
+
+| Option | Verdict |
+|---|---|
+| A file for each write | Not built: it makes and deletes a file for every commit. |
+| One shared table of ids | Not built. It cannot tell a dead writer's from a live one's, which must not be cancelled, without byte-range locks. |
+| **A locked file for each process, with a slot for each write** | Chosen. Two `pwrite`s a commit, and a listing to find free locks. |
+
+That takes 16 µs a commit on a loaded machine, and 8 µs more for each other process that has written in the checkout and
+is still open. A process's first write pays up to 0.2 ms for the file. Syncing it would put a disk flush in every commit, so a power
+cut may lose it, and then only the bounds in the guarantees apply.
+
+## A call that writes nothing
+
+Settling began inside `commit`, so a call that read first and found nothing to do never got there. `put k 1` ended unknown,
+`del --prefix k` found no key and exited 0, and then the put landed. We tried nine such pairs, on transactions, queues,
+jobs and reverts, with the first write held on its way. All nine went wrong.
+
+| Option | Verdict |
+|---|---|
+| Settle in every current read | No. A `get` would cancel a write, and would fail in a checkout that may no longer write. |
+| Always make a commit, even an empty one | No. Idempotent submissions and resumes are common, and each would cost 2,000 checkouts a round. |
+| Settle only after finding nothing to do, then plan again | It saves nothing, since a commit settles too. And a plan that raises, as "the job is running" does, would be missed. |
+| **Settle before the deciding read** | Chosen. `Checkout.update` does it, as does the command's `open_to_write`. A dry run does not. |
 
 ## Naming the write
 

@@ -114,3 +114,18 @@ three standard errors above the budget. Fleets up to about 2,600 may therefore p
 One marker in sixteen is followed by a count. That alone fails when a fleet shrinks: three checkouts at a pace of 5 s would
 count once in seven hours. So every recount changes a slowed pace a little, and a checkout that sees no change for a minute
 takes the exponential wait and counts. Read-only checkouts cannot leave markers, and are not counted.
+
+## When each chore is due
+
+`follow`, `work` and open Python databases do the chores below by themselves, if they may write. Each chore is safe to
+kill or pause. If only short commands use a store, a write spends up to 5 s on overdue chores before it exits. If that
+is too little, it warns and does not try again for an hour. Then run `bucketlog snapshot`, or keep a `follow` running.
+
+| Chore | Due |
+|---|---|
+| Merge the log's segments | When merging would reduce their number by three |
+| Take a snapshot, uploading only changed parts | When the log has grown by 1% of the last snapshot's size and at least 2 MiB, but seldom twice in ten minutes |
+| Collect objects that history no longer needs | Hourly while the log grows, and whenever a snapshot can be dropped |
+
+The bucket keeps the newest snapshot, the one where history begins, about seven between them, and one for each large
+import, rewind or recovery. If every key changes often, expect about ten snapshots' worth of storage, plus the log.

@@ -135,3 +135,27 @@ So the stand-in is random, and is shared only through a mounted `/dev/shm`, whic
 
 Some virtual machines stop the boot clock while their host sleeps. A deadline therefore also carries the wall clock's
 distance from the boot clock, and keeper and children bring it forward by however much that distance has grown.
+
+## Which processes belong to a command
+
+| | Linux | macOS |
+|---|---|---|
+| Its processes | Every descendant, even after `timeout`, `setsid` or a double fork | Its process group, a job's session, and every descendant that `ps` has shown. The keeper looks at least once a second, so it can miss a daemon that detaches faster. |
+| If the keeper is killed | They are all killed, by the kernel or by a sleeping `sh` that waits beside the keeper. | The holder kills the command's process group. |
+| If the holder is killed with it | The same. | The command runs on. |
+
+That shell knows them by `BUCKETLOG_MARKS` and by the value of `ulimit -x`, a limit that Linux does not enforce. If it is
+killed too, the holder or the checkout's next command does its work.
+
+To leave a service running, have a service manager start it. The keeper cannot signal work that was handed to another
+daemon or user, as by `docker run` or `sudo`, and it cannot act while the whole machine is frozen. Fenced writes are
+still refused then. To guard other effects, pass the generation on.
+
+Under `lock` the command has the terminal, so Ctrl-C and Ctrl-Z go to it. A suspended `lock` does not renew. A `lock`
+inside a job is frozen with it, and its command wakes only if its own lease still holds.
+
+Whatever a command writes through bucketlog is fenced by this lease and every enclosing one. A write to another store
+only has to be sent before the deadline. The variable `BUCKETLOG_FENCES` names a file in `.bucketlog/leases/` that holds
+the deadline. If that file is unreadable, or comes from another boot or time namespace, the lease counts as lost. So a
+container that inherits the variable must also see the file, and share the holder's clock.
+A runner that is started under a lease, or by a job, is fenced too: once that ends it claims nothing and saves no result.

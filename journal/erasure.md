@@ -37,6 +37,17 @@ got a 304 and learned nothing. The round is now part of the checkout's state.
 
 ## What it costs
 
-The rounds that stayed in `head` were also evidence. A writer that is paused with its swap in flight, while someone drops
-all history, could once find its verdict there. It now ends with `OutcomeUnknown`, as it always did in a busier store.
-The collector waits until the rounds that it drops are four seconds old, so that running writers and watchers pass them.
+The rounds that stayed in `head` were also evidence. A writer that lost its reply while someone dropped all history ended
+with `OutcomeUnknown`, which nothing could settle. The simulation met that in 3 seeds of 2,000, once within 0.1 s.
+
+| Option | Verdict |
+|---|---|
+| Drop no round younger than a minute | Not enough: a job's write waits out an outage of any length. And each erasure would take the minute |
+| Keep the young rounds, and return at once | The secret would still be there |
+| **Leave each round's ids and verdicts on the trail** | Chosen. They hold no key, value or message, and 4 MiB is over 70,000 writes |
+| Leave the sums of `add` too | A round does not say which numbers were sums, so every number would outlive its erasure |
+
+A write whose receipt shows a refusal, or nothing, is sent again under its first lineage, which gives a refusal its key. A
+saved `add` or prefix delete cannot be given its sum or count, so it still ends unknown, but `outcome` now settles it. To
+spare running writers that, the collector waits until the rounds that it drops are four seconds old. That wait used to
+look only at rounds that were still in `head`, and to shrink with a setting for the size of `head`.

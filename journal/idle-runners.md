@@ -79,3 +79,15 @@ doing other work too. The fleet got between 9 and 16 of its cores, so the times 
   second is skipped while jobs are running. The next step would be fewer records: the seat and the claim could be one.
 - **Handing back.** A holder that lost its lease in an outage tried once to close it, so the job then waited for a sweeper
   and a whole TTL: 15 to 37 s with a TTL of 10 s, on the virtual bucket. Trying until the log shows it closed gives 1 to 3 s.
+
+## The line in brief
+
+So that runners do not race for each job, the free ones form a line in the log. The first takes the first job that it
+can do, the second takes the second, and so on. If one is dead, the next steps in after about 1.5 s and removes it from
+the line.
+
+Of 50 or more idle runners that are alike, the first in line polls ten times a second, since the next job is its own.
+
+In a backlog of jobs that take less than a second, a runner keeps a place in line while it works. The commit that ends
+one job then also claims the next, so each costs one commit. If a job runs for longer after all, its runner leaves the line.
+The job that waited for it starts a little out of turn. If that keeps happening, for 30 s the whole fleet claims in separate commits.

@@ -138,3 +138,17 @@ is nearly all the scan's: 1.6 million records a second, with a million changes l
   So 40 million records make 244 uneven parts and not 160 even ones. It costs a join 84 requests.
 - The `merging` step has no measure of progress while it builds parts.
 - One process reads, gunzips, and for CSV with quotes finds the ends of rows, so more than about eight workers would wait.
+
+## Sorting and resuming in brief
+
+A large import is sorted by up to eight worker processes, under `.bucketlog/imports/`. It needs free disk for the parts
+of the store that it touches, and for about twice the compressed size of its records, which is some 40% of a typical
+file. It estimates this from a file's first 32 MiB, and stops if the disk is too small. If the disk fills later, it
+raises `DiskError`, writes nothing and removes its scratch files.
+
+When you run it again, it rereads the input, from a file or a pipe, and skips finished work. It does not sort a 32 MiB
+chunk again if that chunk, its line numbers and the first chunk are unchanged. It reuses the parts that it built if the
+input is unchanged and others have written little since, and does not upload those that the bucket still has.
+
+The scratch files go when the import ends, when another large import starts in that checkout, or with the first import
+or `gc` after a day. `gc` also deletes the uploads of an import that was never finished.

@@ -106,3 +106,69 @@ observations; and keeping a pending grant's heartbeat.
 
 The test of a holder paused between its check and its PUT found a fault in the log. On waking, a write's two timers fired
 together, so it ended as unknown without the one read that would have proved the lease lost.
+
+## The rules in full
+
+The log says who holds a lease. A *heartbeat*, one object for each grant under `leases/`, shows that the holder is
+alive.
+
+1. A commit **grants** the lease. Each fenced write has the precondition that this grant is still open.
+2. The holder **renews** by raising a counter in the heartbeat, with a conditional PUT, even while the grant is still on
+   its way. A lease that is released before its first renewal writes no heartbeat.
+3. The holder's **deadline** is the TTL, less a margin, after it *sent* the grant or its last confirmed renewal. It
+   checks this before every request. Once the deadline has passed, the lease is lost for good.
+4. To **take over**, a watcher waits for the TTL after *receiving* one version of the heartbeat, and then replaces that
+   version with "revoked". If it saw no heartbeat, it waits from seeing the grant, and creates one. Only then may it
+   close or replace the grant.
+5. A commit **releases** the lease, and can carry a job's results.
+
+No step compares two machines' clocks, and an error at any step leaves the lease held. A watcher measures time since
+boot. Under WSL2 and Docker Desktop that clock stops while the laptop sleeps, so a holder goes by the wall clock if it
+has moved further. Setting the date forward can therefore end a lease, but setting it back extends none.
+
+| | Rule | TTL 3 s | TTL 30 s |
+|---|---|---|---|
+| Renewal | every TTL/3 | 1 s | 10 s |
+| Pause between failed renewals | at most TTL/60 | 0.05 s | 0.5 s |
+| SIGTERM, after the last confirmed renewal | | 2.3 s | 25.65 s |
+| Deadline | TTL less 4%, or less 0.25 s if that is more | 2.75 s | 28.8 s |
+| Longest life without a `head` that shows the grant open | 2 TTL, at most 300 s | 6 s | 60 s |
+
+At the default TTL, a lease survives any outage of up to 18 s. Choose a longer TTL to survive more. A job needs none,
+since it [goes on under a new lease](../docs/jobs.md).
+
+Renewals have their own thread and connections, so a blocked event loop, a large commit or a slow restore costs no
+lease. During a renewal, and while a checkout sorts or restores in a thread, Python's switch interval is lowered to 0.3 ms, so that busy threads cannot starve it. A long
+call into an extension that holds the GIL does stop renewals.
+
+### Who notices a dead holder
+
+A process that wants the lease watches the heartbeat, and notes what it saw in `.bucketlog/leases/` until the next boot.
+So if cron runs `lock -n` every minute, one run sees a dead holder's heartbeat, and the next finds it unchanged and
+takes the lease. `leases` shows such a grant as `abandoned`.
+
+A checkout with no such note asks the bucket when the heartbeat was written. If that was over a TTL ago, it watches for
+one TTL, even under `-n` or `wait=0`, and gives up if it sees a renewal.
+
+Runners also *sweep*: they look for dead holders of any lease. Each draws a random rank. The three lowest name
+themselves in `leases/watchers` and list the heartbeats every 2 s. The next few list more slowly, and the rest only
+check now and then that those three are alive. Nobody sweeps while no lease is open.
+
+A silent heartbeat means a dead runner only if the bucket was working. So while one is overdue, a sweeper tests the
+bucket with reads and writes. If over 70% of those fail, or the sweeper is paused, for a quarter of the TTL, it
+ends no job's lease until the bucket has worked again for the TTL (at least 15 s and at most 30 s). While holders keep
+coming back, it waits up to five minutes. Otherwise a dead holder's lease ends within the TTL and 5 s. While half of all
+requests fail, 99 in 100 end within the TTL and 15 s. A runner may have started just after an outage, so it ends no job's lease
+in its first 11 s.
+
+### After `recover`
+
+A recovered store may not know of every grant, so `recover` closes them all. Nothing is granted until some checkout has
+watched 300 s pass, by when every earlier holder has stopped. Any runner does that, and so does a checkout that asks for
+a lease twice, 300 s apart. Until then, asking raises `LeaseHeld`.
+
+### A damaged lease
+
+A damaged or deleted heartbeat cannot be renewed, so its holder stops. Others get `Unavailable` until the damaged object
+is a TTL old, and then take the lease over. `bucketlog lock NAME -- true` waits for that. Never delete objects under
+`leases/` by hand, since that can let a takeover come before a live holder's deadline.

@@ -30,7 +30,7 @@ changes fits in the tail, so a follower pays about 1.5 ms for all of it.
 
 So there are three levels:
 
-- The **tail**: frames as they came, in one SQLite database beside the position. They carry their own checksums.
+- The **tail**: frames as they came, in one file beside the position. They carry their own checksums.
 - **Runs**: a tail of about 40,000 changes, sorted into an immutable table with deletions and a Bloom filter.
 - **Parts**: tables of 250,000 records by key range, byte for byte what a snapshot holds. Runs are folded into them
   at 8% of their size, by worker processes.
@@ -74,13 +74,10 @@ The profile is flat. We suspect cache misses, from visiting Python objects in so
 
 ## Many processes, any of which may stop
 
-- **No transaction is open while Python runs.** Each write is one statement, a compare-and-swap done by a trigger.
-  We stopped a process that appends 15 times a second at 5,000 random moments: it blocked another's read never, and
-  its write 15 times. A blocked write gives up after a second.
-- **One hole is left.** The first process to open an idle checkout rebuilds SQLite's index of its log, under a lock.
-  A process that opened ten times a second blocked readers in 15 of 3,000 stops, and SQLite then takes up to ten
-  seconds to give up. The result is an error, never a wrong answer. A lock-free append-only file would close the hole,
-  but needs its own rotation and crash recovery. We did not build it.
+- **The tail takes no lock.** It began in SQLite, each write one statement. Of 5,000 stops of a process that appends
+  15 times a second, 15 still caught it inside the write lock, and 15 of 3,000 caught a first opener rebuilding the
+  log's index, which blocks readers too. *Wrong guess:* that this was rare enough. Runners stop jobs on purpose, and a
+  job that is frozen with the lock keeps its runner from applying the very lease that would thaw it. See below.
 - **Files are kept by hard links.** A set of tables is a folder, pinned by `flock`. One folder of tables with a list
   of those in use would need a lock between whoever publishes and whoever deletes, and its holder could be stopped.
 - **Every other lock only saves work**, and is ignored once the work is overdue or its holder falls silent.
@@ -91,6 +88,37 @@ The profile is flat. We suspect cache misses, from visiting Python objects in so
   One run with turns had no stall, and its p99 wait was 3.6 s instead of 21.8, but the mean rate stayed at about 960
   commits a second. It proves little: members used 8.5 of the 31 busy cores, so other work probably shared the machine,
   and the first collapse was prolonged by a livelock among combiners that was fixed separately.
+
+### A tail with no lock
+
+| Option | Why not |
+|---|---|
+| Freeze a job only outside SQLite | It does nothing for Ctrl-Z, a paused container or a stopped runner. |
+| Copy the database aside when its lock is overdue | The holder wakes and writes to the old one, and everybody first waits. |
+| A file for each round, published by a link | A thousand opens for a new reader, and a new file for each confirmation. |
+| Seal the file, and let whoever comes next write its successor | A combiner would copy megabytes in the middle of a round. |
+| **One file of appended entries, whose successor is written before the seal** | |
+
+An append in `O_APPEND` mode is one system call, and a stop waits for its end. Each entry names the one before it, and
+the first to do so counts. A killed writer or a full disk leaves a torn entry, which readers pass by looking for the
+file's random mark. An entry that follows none shows damage. Damage to the very last one looks like a tear, so the copy
+goes back one step, stamp and all, as it did under SQLite.
+
+The hard part was replacing the file. With numbered files, a process that wakes late can create one that has been
+deleted. A rename of a draft with a random name can happen only once. A repair has no seal to go by, so each repairer
+deletes the others' drafts before its last look. A test stops each of these at every line, while another process goes
+two files further.
+
+Two runs each on ext4, with rounds of three changes, on a shared machine:
+
+| p50 / p99 µs | SQLite | One file |
+|---|---|---|
+| Apply a round | 67 to 71 / 237 to 281 | 60 to 65 / 146 to 157 |
+| Store a confirmation | 44 to 46 / 125 | 42 to 48 / 125 |
+| `view()` with nothing new | 14 / 29 to 50 | 5 / 9 |
+| A new process's first `get` over 1,000 rounds, p50 | 10,700 | 14,100 |
+
+A new process pays for reading through the file, and no longer imports `sqlite3`.
 
 ## Queues, scans and large values
 

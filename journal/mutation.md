@@ -68,6 +68,46 @@ These are real gaps:
 - **Fences in a forked child.** Their tests run in the child, which the tool's coverage does not see, so it cannot judge them.
 - **Ageing history from a machine whose date is before all of it.** Neither way of forcing that branch fails a test.
 
+## Format 2's write and poll paths
+
+Someone who had written none of the two state machines read them, and then mutated the code around them. The first pass
+gave each mutant 6 seconds of tests. The second retried survivors for 12 seconds, with the new tests but only those of
+`protocol`, `writer` and `replica`. It matched them by text, on code that had moved on, so its column is a few too high.
+
+| File | Mutants | Missed at first | After the second pass |
+|---|---|---|---|
+| `protocol/head.py` | 70 | 15 | 13 |
+| `protocol/head_read.py` | 31 | 2 | 1 |
+| `protocol/write_state.py` | 33 | 4 | 4 |
+| `protocol/judge.py` | 133 | 28 | 13 |
+| `writer/pending.py` | 57 | 29 | 23 |
+| `writer/rounds.py` | 54 | 29 | 29 |
+| `writer/mailbox.py` | 20 | 12 | 8 |
+| `replica/replica.py` | 100 | 52 | 35 |
+| `replica/reader.py` | 15 | 6 | 3 |
+| `replica/bulletin.py` | 67 | 42 | 26 |
+| All | 580 | 219 | 155 |
+
+Six more then got tests, each seen to fail without its guard. Those that could have given a wrong answer:
+
+- **Writes.** A large write that has not been brought up to `head` makes no round: without that, it was saved over a
+  broken precondition. A post is taken back only if neither it nor its ring left. A caller's own lineage is kept.
+- **Judging.** An add beside nested and separate prefixes, a put under its own commit's prefix, a key written twice,
+  and a record that no copy could hold.
+- **Polls.** When a 304 is asked for, and one that was not. A bucket behind a round that was saved but not applied. A
+  damaged copy beside another history. Another store's forwarding address. A gap in the rounds that a process remembers.
+- **News.** Another history of the same length, a date in the future, a place that the process has left, and rounds
+  that were collected.
+
+The rest are of the kinds above: most are pacing (the origin's step, waking in a crowd, sealing) and tests for `None`.
+Format 1's branches and the turns of large writes have tests that the budget or the second pass left out. The gaps are
+`Corrupt` met while a large write is advanced or a damaged copy is repaired, a guest that keeps its turn, a new id's
+doubled window, and reading all of `head` while a burst outruns the copy.
+
+No mutant showed a bug. Reading found seven, all of liveness, which `tests/writer/test_liveness.py` holds. The
+simulation had met only one, once in 2,000 seeds, because its links have no bandwidth and its clock stands still between
+two readings. That clock also passed a fix that compared two readings for equality, and so did nothing on a real one.
+
 ## Wrong guesses
 
 - **That a survivor means no test.** The digest check survived the first pass although it has a test: 418 tests reach

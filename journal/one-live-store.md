@@ -71,6 +71,9 @@ Comparing ETags would be the cheap way to know that an object is already there, 
 bytes. An object is trusted if it is older than the backup's `head`, since the run that wrote that `head` had read it back.
 Anything else is read and checked. The copy is pruned by the floor rule, so two backups may race.
 
+Attachments were at first copied one at a time, at three round trips each. Objects under 1 MiB now go 64 at a time, and
+larger ones 8, which bounds memory. At the `s3` profile a backup of 300 commits of 64 KiB fell from 28.4 s to 4.1 s.
+
 These are single runs at the `s3` profile on a busy machine, with the test store on loopback. Each cell gives the command,
 the blocking API and the async API, in seconds.
 
@@ -81,8 +84,60 @@ the blocking API and the async API, in seconds.
 | Move to an empty prefix | 6.1, 5.8, 5.2 | 20.8, 20.9, 20.4 |
 | `recover --to` a backup | 6.1, 7.2, 6.9 | 32.2, 34.0, 33.6 |
 
+## What a second look found
+
+Trials of the released commands lost a saved write, a history and jobs' output, and started second live stores in three
+ways. Most had one of two causes: a place was judged by less than was known of it, or something that `head` does not refer
+to was carried as an afterthought.
+
+**A checkout remembered an address, and not what it had found there.** So a mirror put at that address passed for the store,
+and a backup that lost its `head` looked like a store that had. It now notes the home that `head` named, and examines the
+place again when that changes.
+
+| To know a copy that has lost its `head` | Why not |
+|---|---|
+| A marker object in each backup | Other tools' copies lack it, and it is lost with the rest. |
+| The anchor's presence | Other tools copy it, and an emptied store has none. |
+| **The checkout's own note** | Chosen. A recovery always runs in a checkout. One with no note needs `--force`. |
+
+**A recovery took each place once, in the order that it met them.** A checkout behind a collected rewind could not use the
+old place's last rounds, then jumped to an earlier backup, and stopped there. We first thought of going round until nothing
+moves. That still fails when the new place is gone too, though the forwarding address holds a whole `head`. So it restores
+from the newest whole `head` anywhere, and only then pieces remains together. A place that could not be checked used to be a
+sentence in the report. Now it needs `--force`, which therefore had to start reading old places instead of skipping them:
+otherwise the only way past a dead server would have dropped what the live ones held.
+
+The simulation then let a paused mover wake beside such a recovery. The move won, but the recovery had already rewritten the
+old forwarding address to wait for its own, far higher round, so no checkout could follow. An address that still leads the
+right way is now left alone. The planted bug for the lost write had at first gone uncaught in 300 seeds, because the
+simulated operator recovered from the mover's own checkout, which is never behind.
+
+**A backup followed the store into a recovery,** and so replaced the only readable history. Keeping the history across a
+recovery would be best, but rounds jump by a billion and the index needs them consecutive. Setting the old backup aside
+under its prefix needs permissions that the policy does not give, and erasure would never reach it. So `backup` refuses for
+as long as the store's history begins at that recovery. An erasure ends that, as does the passing of the history's length.
+
+**Output was copied after the opening,** so a mover that died there left it behind, and a second run saw nothing to do.
+Listing all output inside the pause would cost a page for every thousand objects. It lists only the jobs whose records
+changed since the last pass, or that are running. With a check of output added, the simulation then failed 2 runs of 164: a
+runner had uploaded to the old place after the closing, followed, and committed. No mover can see that in time, so the
+runner reads `head` after each upload, and sends it again if the store has moved.
+
+The last pass has a price when the mover is far. In virtual time, with 80 running jobs that all share output, the longest
+wait of any write over four seeds was 1.2 to 1.9 s for a near mover. From 200 ms away it was 2.8 to 4.8 s, against 1.6 to 4.5 s
+when no job shares.
+
+**Output that is damaged at the source** was left behind with a warning. Refusing to move would let one job's log hold the
+records hostage, and leaving it out loses what is still readable once the old place is emptied. So it goes along as it is,
+and readers get the same error there. It never replaces a sound copy in a backup.
+
+**A move to another server restarted running jobs,** since no runner may follow it untold. Waiting for them could take hours
+and would have to stop new claims, which pausing a queue already does. So it refuses, judged on the very `head` that it would
+close. With every runner drained nobody is left to notice a dead one, so the mover revokes those heartbeats itself.
+
 ## What the simulation found
 
-It moves stores on and back, kills and pauses the mover, and writes to a copy. It found that a checkout two moves behind
+It moves stores on and back, kills and pauses the mover, ends some stuck moves by a recovery, tries to write
+to a copy and to recover it, and leaves objects that only look like the store's. It found that a checkout two moves behind
 could not finish the second, because it waited for the store to open before it looked for the place that was closed. It
-catches seven planted bugs, each within six seeds.
+catches twelve planted bugs.

@@ -59,8 +59,50 @@ branches from before the limit. A branch with an older, higher number does raise
 the cost of an edited limit that silently does nothing.
 
 Completions that end together would all hand their permits to the same first job in line. So one that loses only returns
-its permit, and the chore admits a batch. A `lost` job's runner may come back, and must then still have its permit. The
-planted bug that omits this check is caught within a dozen seeds.
+its permit, and the chore admits a batch. A `lost` job's runner may come back, and must then still have its permit. It
+is now written off when its permit is returned.
+
+## Gates that shut again
+
+Trials of the second release found six ways to run a pipeline out of order. Four had one cause: something was taken for
+settled that could still change. A failed shard could be retried, a lost build could finish, a cancelled deploy could be
+cancelled for another reason, and a permit could outlast its limit. The states were tested in a dozen places, and nobody
+could see which moves led out of which. They are now one table, which has three stages that had no name: a cancelled job
+that is still stopping, one that a dependency cancelled, and one that is lost for good.
+
+| For a dependency that is retried | Why or why not |
+|---|---|
+| Keep each tie until its dependent starts, and flip it back | A retry would rewrite a whole fan-out, and every start would delete its ties. |
+| Refuse the retry while something waits | It is just when people want to retry. |
+| **Ask again at each gate, and at the claim** | Chosen. Ties only say when to look. The claim expects the dependencies that are not done, since `done` is final. A runner that finds a gate shut puts the job back. |
+
+Asking again brought a new fault, which we saw before we built it. A pruned id can be another job's, even one that waits
+for the dependent, and the two would wait for ever. Comparing times would rest on clocks, so a job keeps each
+dependency's `submitted_at` as a token, and tests it for equality.
+
+Making `lost` final would have been simplest, but it throws away the result of a runner that was only cut off. So it
+becomes final when another job acts on it, in the same commit.
+
+We had planned to store the whole state in the job's record, and to put every wait under one key. Neither was done. A
+stored `running` makes each start write the arguments again, to every checkout. The four kinds of key are four orders of
+search: by dependency, by time, by turn and by queue. One function now chooses between them, and no ledger is migrated.
+
+The model plans each move on one view and judges it on a later one. In its first 300 seeds it found a race that the
+simulation never had: a claim that crosses the commit which sets a limit is not counted. A range check on the claims
+would starve in a busy fleet. So that commit now only marks the limit as new, and the next one that reads it does the
+counting, when no claim can slip past. With that, 6,000 further seeds of 300 moves found nothing.
+
+Cancelling 15,000 jobs took 30 commits. It now takes 3, and starts from the far end of the line, so that it meets the
+runners only at the last. These are single runs of the command on the `s3` profile, on a machine at a load of 8 to 15.
+
+| 15,000 jobs | Before | After |
+|---|---|---|
+| With no dependencies | 9.5 s | 3.3 s |
+| After one job | 11.5 s | 6.3 s |
+| In a chain | 12.5 s | 7.6 s |
+| While 24 slots take them | 19.1 s | 9.4 s |
+
+Most of what is left is reading single records of the local copy.
 
 ## Who is up
 
@@ -90,3 +132,16 @@ The checker replays only grants and job states, and catches ten planted bugs. Ru
 grants found nothing wrong with the holds, and two things beside them. With two faults of the bucket's clock at once, a
 delay of 3 s was stored as 30 days. And the checker counted a process as dead for only 4 s, so it blamed a sound runner
 for a claim that landed after its sender's death.
+
+## Output's uploads, and a runner's checks
+
+- New output is uploaded every 2 s at first, slowing to every 30 s as the job goes on, and when it ends. That is about 20
+  PUTs for a job that prints for three minutes, and one for a short job that prints little.
+
+A runner may lack a job's program, script or module, be unable to write in its checkout, or have inherited a lease that
+has ended. It then logs why, and leaves the jobs of that name to others, without using their attempts. It tries again
+after a few seconds, and then less often, down to once in five minutes. `doctor` finds the same faults, but does not
+import a function's module.
+
+The runner checks for the script that follows `python`, `sh`, `node` and other common interpreters. Once a command has
+started, any exit but 0 is the job's own failure, even if the cause is another missing file.

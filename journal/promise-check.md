@@ -90,3 +90,98 @@ of thousands. Recovery is checked under load, but not inside a storm. Pauses fal
 only by luck. A storm's seed fixes the draws and not the timing, so it does not replay.
 
 The large check was run once more at 460a596, after the last change of behaviour, and all 119 tests passed.
+
+## Format 2
+
+A second outside check asked what the storms miss now that writers post to a combiner. With 24 members they never reach
+the 40 writers at which it lists without a pause and reads old records ahead. Nor do they break a lease, or upgrade.
+
+| Gap | Check |
+|---|---|
+| A crowd | `crowd.py`: 72 processes swap three hot keys and add to one, beside snapshots, collections, rewinds and imports. Every 2 to 5 s the combiner is killed, paused or cut off, or the store restarts. The test requires that `head` counted 60 writers, that posts were sealed into names, and that a collection deleted objects amid a crowd. |
+| A stale read that *refuses* a write | The judge took any later change of the key for a cause. Now the cause must precede the refusal, and each writer also swaps a key of its own. |
+| `leases --break` | In the crowd, through Python: nothing lands under a grant after the commit that broke it. |
+| `upgrade` | A script that was not kept, since it needs c3467f6 installed: 12 processes of that release work through lost replies and late writes, one paused, while `upgrade --force` is killed twice and then ends. They restart on the same disks with this release. |
+| Commands that an open process runs | `bucketlog-lab chaos commands` covered it already. |
+
+To show that the crowd can fail, the read-ahead was made to miss the hot keys' changes in one round of 28. The run failed
+on the log's digest.
+
+At aea4f2e, all 142 large tests passed, with MinIO, and no answer was wrong:
+
+| Run | Calls and notes | Commits | |
+|---|---|---|---|
+| Crowd, 90 s | 26,903 | 12,289 | 40 writers or more at 564 of 592 looks; 18 combiners struck, 4 restarts of the store, 13 collections |
+| Storm, 90 s | 11,279 | 3,822 | 72 kills, 60 pauses, 27 kinds of fault |
+| Storm on MinIO, 45 s | 9,855 | 3,202 | 45 kills, 22 pauses |
+| Upgrade | 8,400 | 1,810 | The old release refused with "Upgrade bucketlog", and none of those writes landed. `outcome` settled its 19 unknown ones rightly. |
+| `chaos mixed`, 48 checkouts, 90 s | 10,916 | 8,092 | |
+| `chaos commands`, 8 checkouts, 90 s | 1,680 | 1,059 | |
+| `chaos pause`, `herd` and `throttle` | 1,142 | 812 | |
+
+**One bound was false.** A killed combiner was said to add 1.5 s. When the crowd's processes end without closing, each
+combiner dies just after its own write, and each successor asks for up to 0.5 s more patience than the last. The stalls
+grew from 1.2 s to 4.05 s, and the guarantee now says so. Once they pass a writer's `timeout=3`, a takeover lands little
+but cancellations: on a healthy store, the 72 took about 52 s to make one last write each, and 14 s in another run. The
+test allows 60 s. The patience that takeovers add has since been bounded at 0.8 s.
+
+The crowd test's first full run failed on this, when a new checkout with `timeout=3` was refused after the crowd had gone.
+Its record, judged afterwards, broke no rule. The test now first makes one write with the default timeout, which took 3.4
+and 3.7 s. That write is recorded and judged like any other, and its checkout is deleted before the last one joins. It
+stays, since an overloaded combiner may still ask for 3 s before it dies. The price is that this test bounds the first write
+after a crowd only at the default timeout.
+
+Not checked: a crowd of 100 or more, which spreads its posts over four shards; and a crowd of commands, or on MinIO.
+
+## Answers, lines and large values
+
+A third outside check aimed at what came with the faster write path. Its tests take minutes each and need a copy to fall
+behind in real time, so they run only when asked for:
+
+    PROMISE_CHECK=large PROMISE_CHECK_STRAINS=1 ./run test tests/promise_check -n 4 -rP --show-capture=stdout
+
+| Promise | Check |
+|---|---|
+| A checkout reads its saved writes through every handle and process, and its writes land in its order | Two new rules of the judge, for every storm. Sixteen ways of reading one answered write. Two readers in tight loops. |
+| An answer is as true as the log | `Lag`: large replies reach five members at 20 kB/s, and combiners are killed while their answers hang. A rewind and a move under a lagging writer. |
+| A lagging holder keeps its lease and its jobs, and saves nothing once the lease is broken | One story each, beside a rival |
+| Timeouts and cancellations in line are reported truly | `Line`: 125 members, four of them with 150 writes at once. The combiner is starved, killed, paused and cut off. |
+| Hefty and announced commits are whole or absent | `Heft`: a series of 40 kB writes, and commits of 18 MB, on old, cloned and damaged disks |
+| Erasure reaches answers, announced uploads and the machine's cache | The bucket and the disks are searched afterwards |
+| A brief job starts once, and leaves no process | 1,500 that each leave a session behind, while watchdogs or runners are killed |
+
+**The new storms found nothing, and reading found three faults**, all in the empty files by which a checkout's processes tell
+one another of a write. Each needs a second process at one exact moment, which random pauses do not supply.
+
+| What happened | How often | Fix |
+|---|---|---|
+| Every read removed an empty `owed/`, between a writer's making it and noting its round there. Other processes then read without that write. | 447 notes in 1,000, beside two readers in tight loops. Real clients showed it too. | Only whoever removes a file removes the folder: 0 in 1,000. |
+| The same in `doubts/`, so another process's write could pass an abandoned one | 971 in 1,000, beside a loop that settles doubts | The same: 0 in 1,000 |
+| A read took its view and then looked in `owed/`. In between, another process could apply the round and remove the note. | Only staged | It looks first. |
+
+Two tries at `mkdir` and `touch` had looked like enough, but a busy reader is not a rare event.
+
+At 5874ffb all 155 tests passed. Their six storms recorded 118,979 calls and notes, and 52,028 commits.
+
+Not checked: the new storms on MinIO, or behind a link that drops packets; a recovery under a lagging writer; and a full
+ext4 disk, where making `owed/` needs a block, as it does not on the storm's tmpfs.
+
+### MinIO on a stalling disk
+
+In one of four runs of the storm on MinIO 2025-01-20, beside other storms on the same disk, `head` went back from commit
+109 to 88. Checkouts that were ahead refused as diverged, and the rest went on without those commits.
+
+| Seconds | What the record and the checkouts' rounds show |
+|---|---|
+| 3.3 | A round 31 is built on round 30. Reads of `head` stall. |
+| 5.7 | About when its PUT would time out, reads return round 30. Another round 31, which is empty, is built on it. Reads stall again. |
+| 7.9 | Reads return the first round 31, and then a round 32 |
+| 9.8 | Reads return the second round 31 |
+
+Both PUTs can only have named round 30's ETag, so the server applied two. With no bucketlog, and `strace` delaying one
+rename, MinIO released the key's lock as soon as the client hung up, while its rename onto the key was still pending.
+There its clean-up removed the source first, which a rename that is stalled inside the kernel would not allow. That last
+step is inferred: counters under random hang-ups and delayed system calls never went back.
+
+So a swap that times out or is cancelled now keeps its connection until it is answered, for up to a minute. A process that
+closes its database, ends or is killed just then still hangs up. We have not seen the fault again, but nor could we make it happen at will.

@@ -53,7 +53,25 @@ of 10,000 records. An outline that lists all of its keys now serves, and other a
 ## What "changed since" means
 
 We first meant to compare versions. But reverting commit 5 gives its keys new versions, so commit 4 could then never be
-reverted. So a key has changed if its value is not the one that the commit gave it.
+reverted. So we compared values, and that was wrong too. After a `del --prefix`, a colleague deleted one of the keys on
+purpose, and the revert brought it back. A flag that went true, false, true was put back to false.
+
+| Option | Verdict |
+|---|---|
+| Versions | A deleted key has none, and newest first no longer works. |
+| Keep a tombstone for each deleted key | Every checkout would store every deletion, and erasing a key would not erase its name. |
+| Search the log, and know a revert by its message | `-m` replaces the message, and anyone can write that one. |
+| **Search the log, and have a revert mark its commits** | Chosen. The mark is the deletion of a system key that names the commit, so it is in the log and leaves no record. |
+
+A key whose version is still the commit's needs no search, nor does one with another value. The others are followed forwards
+through the log, by the outlines. A revert or a rewind gives a key the standing that it had at the commit that it goes back
+to. Reverts by release 0.1.0 have no mark, and count as ordinary writes, which errs towards refusing.
+
+No version shows the deletion of an absent key, so none can guard against one that lands just ahead of the revert. Binding
+the revert to one round would starve it in a busy log. At first it landed, looked back, and deleted such a key again, so
+watchers saw the key come and go, and a crash in between kept it. But a write that is judged ahead already reads every
+change up to its own round, and gets a turn in a busy log. So a revert that revives a key now always goes that way, and is
+planned again if one of those keys appears. With the search taken out, the simulation's checker fails on its first seed.
 
 It is tempting to pass over a key that is already back at its old value. That loses money. Suppose that a transfer takes 5
 from A and gives it to B, and someone else then pays A 5. A looks restored, so only B's 5 would be taken away. Such a key
@@ -81,3 +99,16 @@ one step, but a 0.1.0 watcher would take that for an import, and miss the deleti
 
 The simulation's checker works out each revert's effect from its own model. In its first 400 seeds of reverts it found that
 one which was overtaken by a rewind reported the new lineage beside its own commit.
+
+## A revert's rules in full
+
+- It puts back the values that the commit replaced or deleted, and deletes the records that it added. That is an ordinary
+  new commit, so watchers see each change, and it can be reverted in turn.
+- A key that has been written since stops the revert, even if that write left the same value or deleted it again. A write
+  that was itself reverted or rewound does not count, so undo several commits newest first.
+- A write that arrives while the revert is being saved stops it too. But if that only deleted an absent key, the revert
+  lands, deletes that key again, and lists it as skipped.
+- Leases and jobs are left alone. It names the jobs that the commit submitted, for you to cancel. Only `rewind` can undo
+  a rewind.
+- It takes several commits if it is past the [limit](../docs/python.md) of one, or if others keep changing its keys under
+  `--skip-changed`. Every key is checked before the first. If it stops partway, run it again with `--skip-changed`.

@@ -5,7 +5,7 @@
 0.1.0 was tuned on 2,000 like checkouts next to the bucket, and its bill counted only requests. On twenty machines with
 delays between them, its p99 from call to visible rose from 1.3 to 2.2 s, and transfer cost more than the requests did.
 A design that is judged without distance rewards whoever wins a race. So distance had to be the benchmarks' default, and
-cheap enough to use after every change. [Benchmarks](../docs/benchmarks.md#the-reference-fleet) defines the fleet.
+cheap enough to use after every change. [Benchmarks](../src/bucketlog_lab/bench/README.md#the-reference-fleet) defines the fleet.
 
 ## Where the links are made
 

@@ -85,6 +85,31 @@ the keys are in variables.** A cache on disk would fix that, but credentials mus
 
 ## The clock
 
-A `Date` is rounded down, so each reply bounds the bucket's clock from below. We keep the best bound and start again
+A `Date` is rounded down ([not by S3](false-reads.md#dates)), so each reply bounds the bucket's clock from below. We keep the best bound and start again
 when a reply contradicts it. That follows jumps at once, never runs ahead, and came within 20 ms of a local MinIO
 after a few dozen replies. Dates on replies that are not S3's are ignored.
+
+## The rules for requests
+
+- The S3 client never resends a request, because a write that had landed would then be told that it lost. The layers
+  above decide what to retry.
+- A request is given up when it is silent for its timeout, or a process's transfers together fall that long behind
+  8 KiB/s. Later tries wait longer, and a call's timeout starts again while a slow transfer moves.
+- No request waits for another to finish, so transfers cannot delay a lease's renewal.
+- A connection is kept through 18 s of idleness, and is not used in the second before a server is known to close it.
+  It is left after three server errors in a row, and its address goes to the back of the line.
+- A name's addresses are raced, a quarter of a second apart. While the resolver is slow, its last answer is used.
+- After a 307 from S3, requests go to the new address for five minutes, unless that would give up TLS.
+- Bodies and conditions are signed, and each PUT carries the `Content-MD5` that Object Lock asks for.
+  Messages quote only an error's code and text, with any secret removed.
+
+`init` and `doctor` test the server under `probe/`, and remove what they wrote. They race eight writers six times, and
+then try outdated conditions, a 304 and a range. `init` refuses a server that fails, and reports it unavailable if
+faults spoil the test. A server that fails only rarely can still pass.
+If a server refuses a true `If-Match`, the test goes on with the ETag unquoted. That spelling is used only if it then
+passes the same races and refusals.
+
+Nothing here has run against AWS. Signatures are compared with botocore's and accepted by MinIO. Profiles, SSO, roles,
+TLS, proxies, redirects, checksums and encryption headers are tested against loopback mocks, and the policies and the lifecycle rule against
+MinIO. AWS's host names are only compared with botocore's. AWS may answer 403 for a missing key where MinIO answers 404, since
+the policies limit listing to the prefix.

@@ -19,7 +19,7 @@ a silence:
 | The runner that started last | A restart on an old branch is then a change. |
 | A revision number in the file | People forget to raise it, and two branches raise it to the same number. |
 | Only `schedule apply` ever writes one | Every existing store would fall silent on upgrading. |
-| **The first runner adds it, and only `apply` changes it** | Chosen. A removed one leaves a record, or an old file would add it again. |
+| The first runner adds it, and only `apply` changes it | Chosen at first, and [overturned](steering.md): a branch's runner could start a schedule in production. |
 
 A runner that differs still submits the store's slots. If it stood aside, a fleet that deployed a new file and forgot to
 apply it would run nothing.
@@ -40,6 +40,9 @@ It does not stop an old runner from winning a slot that both agree on: beside on
 six with its own `args`. Marking the slot's own second would shut it out. But then one upgraded laptop that ran for a
 minute would cost an old fleet a slot of every schedule. We kept the slot, and ask for the upgrade before a change.
 
+Since format 2 stops older runners, the mark is the plain pair `[slot, offset]`, or `null` when no slot is to come. The
+float, and the year 3000 that stood for "stopped", are only read, in `jobs/marks.py`.
+
 ## Clocks
 
 There are three sources: the bucket's dates, the machine's date, and the time counted since the last reply.
@@ -56,6 +59,29 @@ with the right time can see that and move it back. A pruned id or dropped histor
 *starts* inside a spell of wrong dates longer than 30 s does submit one slot early. Waiting an hour there would silence
 schedules for an hour after every restart of a machine whose date is a few seconds out.
 
+### A skipped job that was dated behind
+
+Seed 657 forgot an id within two seconds. A new process, which had only heard dates a month old, submitted a job after one
+that was cancelled. It was skipped at once and kept for a week from its `submitted_at`. Pruning doubts an expiry that
+precedes the submission, but here both came from one reading. A failure skipped its dependents by the same date. Now every
+edit of holds counts from the latest that the time can be, as cancelling already did. Waiting for the date to be confirmed
+would also do, but could hold a plain submission up for 30 s.
+
+### A delay that was dated ahead
+
+Two seeds in 2,000 of the simulation submitted a job with a delay of 3 s while the dates were a month ahead, and it waited
+the month. A retry's back-off could do the same. The job now records what its delay was counted from, and a runner acts if
+that is still more than a minute away.
+
+| Option | Why or why not |
+|---|---|
+| Store the due time again, from now, as marks do | A runner whose dates are all behind would make every recent job early. |
+| Start it once a runner has watched it for its whole delay | Never early, but a day's delay outlasts short-lived runners. |
+| **Both: store it at once if the runner's date is proven, and otherwise after watching it out** | Chosen. |
+
+Other stored times were looked at and left. Timeouts and leases are counted on a machine, marks, markers and sweeps already
+doubt a time that is ahead, and a retention that is dated ahead only keeps a job for longer.
+
 ## Wrong guesses
 
 - We first refused a second run in one calendar period, so moving 02:00 to 15:00 at noon waited for tomorrow. That
@@ -68,3 +94,24 @@ schedules for an hour after every restart of a machine whose date is a few secon
 
 With 1,500 names, the commit for one shared slot takes 69 ms of CPU to plan on one runner. Every other runner spends
 about 6 ms following it, where 0.1.0 spent about 1 ms.
+
+## The rules for dates in full
+
+Slots, delays, pruning and the length of the history all follow the bucket's clock, which is read from the `Date` of its
+replies. Servers round that up or down, and a slot never starts early. It starts promptly on S3, which rounds up, and on
+servers such as MinIO that list the times of writes exactly; elsewhere, a second late. One wrong date could delete
+history or skip slots, so a date needs confirming.
+
+| When | Slots and delays | Pruning and collection |
+|---|---|---|
+| The machine's date agrees with the bucket's, within 3 s | Follow the bucket at once | Follow the bucket at once |
+| It disagrees from the start | Follow the bucket after 30 s of steady dates | Use the earlier of the two for an hour |
+| They agreed, and then the bucket's date jumps | Ignore the jump for an hour | Ignore the jump for an hour |
+
+If a machine's clock is over a minute wrong, a delayed submission or a change of schedule first checks the bucket's date
+against the log. In a quiet store that can take 30 s. If a wrong clock did move a mark ahead, the first runner with the
+right time moves it back.
+
+Machines with different releases of the zone data can disagree on when a local time comes. The slot still runs once: the
+runner that submitted the previous slot decides when. A runner that does not know the zone says so, and leaves the
+schedule to others.

@@ -134,6 +134,37 @@ standing combiner: the wait before a takeover was counted for each write, and ea
 A plant can rot. One told its callers apart by looking six frames up the stack, and did nothing once a seventh came
 between. Plants now replace the step that they mean.
 
+## Plants that few seeds caught
+
+Any change of timing reshuffles the seeds, so a plant's test is a fresh draw at every commit. Of 30 seeds each, seven plants
+were caught by none and another thirteen by under one in seven. The rarest, 3 seeds in 320, took over ten minutes, and
+would have failed 6% of draws of 300.
+
+| Option | Verdict |
+|---|---|
+| Remember each plant's seed | It is void after the next change. |
+| More seeds and a longer timeout | Tried: the suite's last five minutes were one test, and the risk stayed. |
+| A direct test for each | Those exist. They do not show that the *simulation* can see the bug. |
+| Activities and faults that set the scene, and plants that fix part of the plan | Chosen. Ordinary seeds draw the new ones too. |
+
+| Scene | Plants | Before | After |
+|---|---|---|---|
+| A dependency is cancelled, and retried while its dependent is delayed | stays met | 0 of 30 | 29 of 30 |
+| Jobs end at one moment, and each admits another under one limit | stale count | 0 of 30 | 16 of 46 |
+| A holder's own download is slow, under a job of 8 s | lease waits for the restore | 0 of 30 | 10 of 30 |
+| A holder is stopped between writes for just over its TTL | seven, of fences and lost jobs | 0 to 3 of 30 | 5 to 16 of 30 |
+| Polls bring old news slowly | news dated when read | 0 of 30 | 11 of 30 |
+| A submission hangs on the minute | two runners submit one slot | not planted | 19 of 30 |
+
+The weakest are now caught by about one seed in six, so 100 seeds miss one about once in 10^8 draws. A rate needs fresh
+seeds: two aims that caught 5 and 6 of the 16 seeds that they were tuned on caught 2 of the next 30.
+
+More faults seldom helped. What was missing was usually a second condition. The permit's count is checked again at the
+claim, so only a completion that carries a claim can get past. An echoed ring does harm only if the combiner has
+forgotten the round that decided it. A job could refuse to stop only during its first pause.
+
+The first 1,000 seeds with these scenes found that a disk which filled as a transaction queued was reported as an outage.
+
 ## What it does not cover
 
 - Code between two awaits is atomic here, so races between processes inside SQLite or the file system are left to the

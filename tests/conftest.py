@@ -33,6 +33,9 @@ def pytest_configure(config):
     allow_many_files()
     # A script's background job ignores SIGINT, and so would every command that a test interrupts.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # So with SIGHUP under nohup. A handler spares this process just as well, and is not inherited.
+    if signal.getsignal(signal.SIGHUP) is signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 def set_environ(monkeypatch, variables):

@@ -99,12 +99,18 @@ def end_replication(site):
 
 
 def create_bucket_when_up(minio, process, log):
-    client = s3_client(minio.environ())
+    """SeaweedFS makes a bucket some 20 s before it can store a large object."""
+    client, place = s3_client(minio.environ()), {"Bucket": minio.bucket, "Key": "ready"}
+    _when_up(lambda: client.create_bucket(Bucket=minio.bucket), process, log)
+    _when_up(lambda: client.put_object(**place, Body=bytes(9 << 20)), process, log)
+    client.delete_object(**place)
+
+
+def _when_up(request, process, log):
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         try:
-            client.create_bucket(Bucket=minio.bucket)
-            return
+            return request()
         except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError) as error:
             if process.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"The server did not start: {log.read_text()}") from error

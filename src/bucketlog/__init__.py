@@ -1,17 +1,33 @@
 """A shared record store, leases and jobs on one S3 bucket. `bucketlog.aio` has the same names, awaitable."""
 
-from typing import TYPE_CHECKING
+TYPE_CHECKING = False  # importing `typing` would take as long as a command that is handed off
 
-from bucketlog import aio as aio
-from bucketlog.api import names
-from bucketlog.api.blocking import Database as Database
-from bucketlog.api.blocking import Lease as Lease
-from bucketlog.api.names import *  # noqa: F403
-from bucketlog.api.opening import init as init
-from bucketlog.api.opening import join as join
-from bucketlog.api.opening import open as open
-from bucketlog.api.opening import recover as recover
+if TYPE_CHECKING:
+    from bucketlog import aio as aio
+    from bucketlog.api.blocking import Database as Database
+    from bucketlog.api.blocking import Lease as Lease
+    from bucketlog.api.names import *  # noqa: F403
+    from bucketlog.api.opening import init as init
+    from bucketlog.api.opening import join as join
+    from bucketlog.api.opening import open as open
+    from bucketlog.api.opening import recover as recover
+else:
 
-if not TYPE_CHECKING:
-    __all__ = [*names.__all__, *names.LAZY, "Database", "Lease", "aio", "init", "join", "open", "recover"]
-    __getattr__ = names.load
+    def _load() -> dict[str, object]:
+        """At the first use of any name. The command starts in this package too, and may need none."""
+        if "__all__" not in globals():
+            import bucketlog.aio  # noqa: F401
+            from bucketlog.api import blocking, names, opening
+
+            own = {blocking: ["Database", "Lease"], opening: ["init", "join", "open", "recover"], names: names.__all__}
+            found = {name: getattr(module, name) for module in own for name in own[module]}
+            globals().update(found, __all__=[*found, *names.LAZY, "aio"])
+        return globals()
+
+    def __getattr__(name: str) -> object:
+        from bucketlog.api import names
+
+        return _load()[name] if name in _load() else names.load(name)
+
+    def __dir__() -> list[str]:
+        return list(_load())

@@ -1,6 +1,7 @@
 """The clocks, randomness and threads that the product uses, and what is particular to an operating system."""
 
 import asyncio
+import math
 import os
 import random
 import resource
@@ -8,13 +9,14 @@ import select
 import sys
 import threading
 import time
-from collections.abc import Callable, Mapping
-from contextlib import suppress
-from functools import cache
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
+from bucketlog.job_clock import current_clock
 from bucketlog.short_turns import short_turns
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
@@ -31,6 +33,9 @@ else:
 BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
 _SHARED_MEMORY = "/dev/shm"
 _MOUNTS = "/proc/self/mounts"
+_OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
+_LEAST_WAIT_S = 0.1  # for a job's clock, which may be standing just short of a deadline
+_LONGEST_LOOK_S = 1.0  # at a job's clock, which renewals move in steps
 _OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
 
@@ -51,8 +56,60 @@ class Environment:
         self.process: object = None  # tells apart the processes that a simulation runs in one
 
     def now(self) -> float:
-        """Seconds since boot, counting suspend. Every deadline uses this clock."""
+        """Seconds since boot, counting suspend. Leases, staleness, pauses and single requests go by this clock."""
         return uptime_s()
+
+    def work_time(self) -> float:
+        """For waits whose end fails nothing. It is `now`, but in a job it stands once an outage or a freeze is seen.
+
+        Jobs' clocks differ, so compare only times that one task, or those that it started, have read.
+        """
+        clock, now = current_clock(), self.now()
+        return clock(now).time_at(now) if clock else now
+
+    def patience(self, seconds: float) -> Callable[[], float]:
+        """Gives the time that a call has left to keep trying, or how long to wait before asking again.
+
+        Inside a job it comes to 0 only once the runner's renewals prove that the bucket has worked for that long.
+        """
+        clock, began_at = current_clock(), self.now()
+
+        def left_s() -> float:
+            now = self.now()
+            left_s = seconds - (clock(now).proven_s(began_at, now) if clock else now - began_at)
+            return 0.0 if left_s <= 0 else max(min(left_s, seconds), _LEAST_WAIT_S) if clock else left_s
+
+        return left_s
+
+    def wait(self, seconds: float) -> Callable[[], float]:
+        """`patience` for a caller's wait for others, whom an outage holds up too. A wait of 0 is a single look."""
+        return self.patience(seconds) if seconds else lambda: 0.0
+
+    def left_s(self, give_up_at: float) -> float:
+        """How long to wait before asking again. It is 0 once `work_time` has reached that."""
+        left_s = give_up_at - self.work_time()
+        return 0.0 if left_s <= 0 else max(left_s, _LEAST_WAIT_S) if current_clock() else left_s
+
+    def call_later(self, seconds: float, callback: Callable[[], object], unless: Callable[[], bool] = bool) -> "Timer":
+        """The event loop's, by `patience`. If `unless` is true when the time is up, the wait starts again."""
+        return Timer(self, seconds, callback, unless)
+
+    @asynccontextmanager
+    async def timeout(self, seconds: float, unless: Callable[[], bool] = bool) -> AsyncIterator[None]:
+        """`asyncio.timeout`, by `call_later`."""
+        async with asyncio.timeout(None) as timeout:
+            timer = self.call_later(seconds, partial(timeout.reschedule, -math.inf), unless)
+            try:
+                yield
+            finally:
+                timer.cancel()
+
+    def secret_bytes(self, count: int) -> bytes:
+        return os.urandom(count)
+
+    def cpu_s(self) -> float:
+        """That this thread has used."""
+        return time.thread_time()
 
     def boot_id(self) -> str:
         return boot_id()
@@ -92,8 +149,8 @@ class Environment:
         caches = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
         return caches / "bucketlog" if caches.is_absolute() else None
 
-    def wakeups(self, folder: Path, group: str, name: str) -> Wakeups:
-        return Wakeups(folder, group, name)
+    def wakeups(self, folder: Path, group: str) -> Wakeups:
+        return Wakeups(folder, group)
 
     def free_disk_bytes(self, folder: Path) -> int:
         """Asked before every write of the local copy."""
@@ -107,6 +164,29 @@ class Environment:
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
         threading.Thread(target=work, name=name, daemon=True).start()
+
+
+class Timer:
+    def __init__(
+        self, env: Environment, seconds: float, callback: Callable[[], object], unless: Callable[[], bool]
+    ) -> None:
+        self._env, self._seconds, self._callback, self._unless = env, seconds, callback, unless
+        self._start()
+
+    def cancel(self) -> None:
+        self._handle.cancel()
+
+    def _start(self) -> None:
+        self._left_s = self._env.patience(self._seconds)
+        self._handle = asyncio.get_running_loop().call_later(self._seconds, self._ring)
+
+    def _ring(self) -> None:
+        if current_clock() and (left_s := self._left_s()):
+            self._handle = asyncio.get_running_loop().call_later(min(left_s, _LONGEST_LOOK_S), self._ring)
+        elif self._unless():
+            self._start()
+        else:
+            self._callback()
 
 
 def share_memory_among_threads() -> None:
@@ -204,7 +284,22 @@ def file_system_of(path: Path) -> str:
 
 
 def usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    """A container sees all of its host's cores, however small its quota."""
+    visible = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    return min([visible, *(math.ceil(quota) for quota in _cpu_quotas())])
+
+
+def _cpu_quotas() -> Iterator[float]:
+    """In cores: those of this process's control group and the groups above it, in either version of the interface."""
+    with suppress(OSError), open(_OWN_GROUPS) as file:
+        for _, controllers, path in (line.rstrip().split(":", 2) for line in file):
+            names = ["cpu.cfs_quota_us", "cpu.cfs_period_us"] if controllers else ["cpu.max"]
+            for group in (own := Path(path.lstrip("/")), *own.parents):
+                with suppress(OSError, ValueError):  # no quota is a missing file, "max" or -1
+                    texts = (Path(_GROUPS, controllers, group, name).read_text() for name in names)
+                    quota, period = map(int, " ".join(texts).split())
+                    if quota > 0:
+                        yield quota / period
 
 
 def with_python_path(environ: Mapping[str, str]) -> dict[str, str]:

@@ -89,6 +89,12 @@ class NotLive(Error):
     exit_code = 12
 
 
+class NeedsUpgrade(NotLive):
+    """The store is in an older format, which this release only reads. Nothing was written."""
+
+    exit_code = 13
+
+
 class Corrupt(Error):
     """Stored bytes failed their checksum or make no sense."""
 

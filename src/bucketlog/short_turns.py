@@ -1,5 +1,6 @@
-"""Shortens the turns that threads take at the interpreter, while a loop must stay quick beside a busy thread."""
+"""Keeps other threads and the garbage collector from holding the interpreter for long, while a loop must be quick."""
 
+import gc
 import os
 import sys
 import threading
@@ -7,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 _SHORT_TURN_S = 3e-4  # every waiting thread wakes this often
+_MANY_OBJECTS = 30_000
 
 
 class _ShortTurns:
@@ -41,6 +43,18 @@ class _ShortTurns:
     def _restore(self) -> None:
         if sys.getswitchinterval() < 1.1 * _SHORT_TURN_S:  # unless the program has set its own meanwhile
             sys.setswitchinterval(self._usual_s + 1e-7)  # Python rounds down to microseconds
+
+
+@contextmanager
+def few_collections() -> Iterator[None]:
+    """A crowd's proposals live for a round and make no cycles, yet walking them took a tenth of a combiner's time."""
+    young, *older = gc.get_threshold()
+    gc.set_threshold(young and max(young, _MANY_OBJECTS), *older)
+    try:
+        yield
+    finally:
+        if gc.get_threshold()[0] == _MANY_OBJECTS > young:  # unless the program has set its own meanwhile
+            gc.set_threshold(young, *older)
 
 
 short_turns = _ShortTurns()

@@ -1,7 +1,9 @@
 """Small tools for tasks that wait on one another, or report how far they have come."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+import math
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -16,11 +18,11 @@ class Signal:
 
     def __init__(self) -> None:
         self._waiters: dict[asyncio.Future[None], None] = {}
-        self.relays: list[Signal] = []  # notified with it
+        self.relays: list[Flag] = []  # set with it
 
     def notify(self) -> None:
         for relay in self.relays:
-            relay.notify()
+            relay.set()
         for waiter in self._waiters:
             _wake(waiter)
 
@@ -39,6 +41,55 @@ class Signal:
                 timer.cancel()
 
 
+class Flag:
+    """Wakes one loop. Unlike a `Signal` it stays set, so nothing is missed while that loop is busy."""
+
+    def __init__(self) -> None:
+        self._signal = Signal()
+        self._is_set = False
+
+    def set(self) -> None:
+        self._is_set = True
+        self._signal.notify()
+
+    def clear(self) -> None:
+        self._is_set = False
+
+    async def wait(self, timeout_s: float) -> bool:
+        """False after the timeout."""
+        if not self._is_set:
+            await self._signal.wait(None if timeout_s == math.inf else timeout_s)
+        return self._is_set
+
+
+class Children:
+    """The tasks that one object has started, which end when it is closed."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[asyncio.Task[None], None] = {}
+        self._loops: dict[object, asyncio.Task[None]] = {}
+
+    def start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks[task := asyncio.create_task(work)] = None
+        task.add_done_callback(self._tasks.pop)
+        return task
+
+    def ensure(self, loop: Callable[[], Coroutine[Any, Any, None]]) -> asyncio.Task[None]:
+        """Start it, unless it is running."""
+        if (task := self._loops.get(loop)) is None or task.done():
+            task = self._loops[loop] = self.start(loop())
+        return task
+
+    def cancel(self) -> None:
+        self._loops.clear()
+        for task in self._tasks:
+            task.cancel()
+
+    async def close(self) -> None:
+        while self._tasks:  # one may start another as it ends
+            await stop(*self._tasks)
+
+
 def _wake(waiter: asyncio.Future[None]) -> None:
     if not waiter.done():
         waiter.set_result(None)
@@ -51,11 +102,19 @@ def retrieve_failure(task: asyncio.Future[Any]) -> None:
 
 
 async def stop(*tasks: asyncio.Task[Any] | None) -> None:
-    """Cancel the tasks, and wait until they have ended."""
+    """Cancel the tasks, and wait until they have ended and their callbacks have run."""
     running = [task for task in tasks if task is not None]
     for task in running:
         task.cancel()
-    await asyncio.gather(*running, return_exceptions=True)
+    ending = asyncio.gather(*running, return_exceptions=True)
+    # Newer Pythons gather ended tasks at once, without giving the loop a turn.
+    await (asyncio.sleep(0) if running and ending.done() else ending)
+
+
+def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *arguments: object) -> None:
+    """From any thread. A loop that has closed has nobody left to tell."""
+    with suppress(RuntimeError):
+        loop.call_soon_threadsafe(function, *arguments)
 
 
 async def to_the_end(work: Awaitable[T]) -> T:

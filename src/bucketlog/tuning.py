@@ -7,9 +7,18 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     # The log
     window_rounds: int = 512  # how long a proposal stays valid
     proposal_lifetime_s: float = 60.0  # combiners ignore older posts
-    attachment_bytes: int = 64 << 10  # larger commits are uploaded first and referred to
+    attachment_bytes: int = 64 << 10  # larger commits are uploaded first and referred to,
+    hefty_bytes: int = 16 << 10  # and so are these, if they come one after another
+    announced_bytes: int = 8 << 20  # a larger attachment is announced to the other writers, who are given time
+    announced_bytes_per_s: float = 20e6  # to fetch it at this rate
     large_keys: int = 2000  # a commit that reads or writes more is judged ahead, and takes a round of its own
-    standing_s: float = 60.0  # how long a combiner listens for the bell after the last post
+    large_bytes: int = 10 << 20  # and so is one whose judging parses and produces more
+    round_reads: int = 40_000  # a round ends once judging it has read this many records,
+    round_bytes: int = 16 << 20  # or parsed and produced this much
+    standing_s: float = 10.0  # how long a combiner listens for the bell after the last post
+    listen_gap_s: float = 0.025  # between its reads of the bell, and its listings
+    bell_factor: float = 3.0  # times as often in a peak, when each ring is soon overwritten
+    lag_s: float = 0.2  # a writer asks for answers if its polls take this much longer than its small requests
     seal_bytes: int = 32 << 10  # unsealed rounds in `head` before they are copied to a segment
     inline_min_bytes: int = 16 << 10  # sealed rounds stay in `head` up to this size,
     inline_recent_s: float = 4.0  # or while they are this young,
@@ -22,9 +31,15 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
 
     # Polling
     quickest_poll_s: float = 0.3
-    polls_per_checkout: float = 0.925  # the default budget, a second, for each that is awake,
+    polls_per_checkout: float = 1.0  # the default budget, a second, for each that is awake,
     least_polls_per_s: float = 100.0  # but between this
-    most_polls_per_s: float = 1850.0  # and this
+    most_polls_per_s: float = 1875.0  # and this
+    sharing_exponent: float = 0.12  # a machine's share of polls is its number of checkouts to this power,
+    far_share: float = 1.25  # and this much more if it is far
+    hot_commits_per_s: float = 13.0  # nearly half of all commits come in peaks, so above this rate
+    hot_factor: float = 2.0  # polls come this many times as often,
+    hot_s: float = 0.6  # for this long
+    burst_crowd: int = 150  # with this many writers at once, followers slow down instead. Two peaks stay under it
     idle_after_s: float = 60.0
     idle_poll_s: float = 15.0
 
@@ -39,6 +54,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     fold_share: float = 0.08  # runs are folded into the parts when they reach this share of them,
     fold_min_tails: int = 12  # and hold this many tails' worth of changes
     worker_records: int = 500_000  # a fold of more records than this uses worker processes
+    worker_changes: int = 20_000  # and so does sorting this many, in a process that is making rounds
     cache_bytes: int = 2 << 30  # of cached parts that no checkout on the machine uses
 
     # Imports
@@ -70,6 +86,4 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     collect_grace_s: float = 3600.0  # spares running uploads
     kept_snapshots: int = 7  # spread over the history, beside the newest and those of resets
     upkeep_crowd: int = 50  # with this many writers at once, snapshots and collection wait
-    census_period_s: float = 60.0
-    census_one_in: int = 8  # awake checkouts leave a marker in each period, and fewer in a very large fleet
-    fleet_polls_per_s: float = 2200.0  # for checkouts of release 0.1.0, which each poll for themselves
+    census_period_s: float = 600.0  # how long a machine's marker lasts

@@ -16,21 +16,20 @@ _ABANDONED_S = 86400  # another group's FIFO may be in use on a machine that sha
 
 
 class Wakeups:
-    """One process's place in a group of listeners. Its name is unique."""
+    """One process's place in a group of listeners."""
 
-    def __init__(self, folder: Path, group: str, name: str) -> None:
+    def __init__(self, folder: Path, group: str) -> None:
         self._folder = str(folder)
         self._prefix = f"{group}-"
-        self._name = self._prefix + name
-        self._path = f"{self._folder}/{self._name}"
+        self._name = self._path = ""
         self._descriptor: int | None = None
 
-    def listen(self, wake: Callable[[], None]) -> None:
+    def listen(self, name: str, wake: Callable[[], None]) -> None:
         """Have `wake` called on this loop. Call it again now and then, in case the folder has been deleted."""
-        if self._descriptor is not None and os.access(self._path, os.F_OK):
+        if self._descriptor is not None and self._name == name and os.access(self._path, os.F_OK):
             return
         self.leave()
-        self.listeners()
+        self._name, self._path = name, f"{self._folder}/{self._prefix}{name}"
         with suppress(OSError):
             os.makedirs(self._folder, 0o700, exist_ok=True)
             os.mkfifo(self._path, 0o600)
@@ -52,9 +51,9 @@ class Wakeups:
             with suppress(OSError):
                 os.unlink(self._path)
 
-    def wake_others(self) -> None:
+    def wake_others(self, is_concerned: Callable[[str], bool]) -> None:
         for name in self._names():
-            if name.startswith(self._prefix) and name != self._name:
+            if name.startswith(self._prefix) and self._name != (own := name[len(self._prefix) :]) and is_concerned(own):
                 with suppress(OSError):
                     # Opened for reading too, or a listener that ends just now would cost this process a SIGPIPE.
                     descriptor = os.open(f"{self._folder}/{name}", os.O_RDWR | _FLAGS)

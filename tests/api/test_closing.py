@@ -107,7 +107,7 @@ def test_a_blocking_call_from_a_callback_is_refused_rather_than_deadlocked(url, 
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_a_forked_child_does_not_read_through_its_parents_sqlite_connection(db):
+def test_a_forked_child_does_not_read_through_its_parents_handle(db):
     db.put("k", 1)
     if (child := os.fork()) == 0:
         refused = 0

@@ -15,7 +15,7 @@ from bucketlog.api.schedules import AsyncScheduleBook
 OWN_FORMS = {"Database", "Lease", "init", "join", "open", "recover"}
 TWINS = [
     (bucketlog.Database, aio.Database, {"run_locked", "is_combining"}),
-    (bucketlog.Lease, aio.Lease, {"lost"}),
+    (bucketlog.Lease, aio.Lease, {"held", "lost"}),
     (JobLedger, AsyncJobLedger, set()),
     (ScheduleBook, AsyncScheduleBook, set()),
 ]

@@ -1,7 +1,11 @@
+import math
 import random
 from email.utils import formatdate
+from types import SimpleNamespace
 
-from bucketlog.bucket.timekeeping import BucketClock
+import pytest
+
+from bucketlog.bucket.timekeeping import BucketClock, Timekeeper
 
 OFFSET_S = 1_800_000_000.437
 
@@ -32,3 +36,30 @@ def test_a_malformed_date_teaches_nothing():
     for header in (b"", b"today", b"Mon, 41 Jan 2027 00:00:00 GMT", b"Mon, 01 Xyz 2027 00:00:00 GMT"):
         clock.observe(header, 0, 0)
     assert clock.read(0) is None
+
+
+@pytest.mark.parametrize("rounded", [math.floor, math.ceil])
+@pytest.mark.parametrize("machine_error_s", [0, 0.8, -0.8, 600])
+def test_nothing_falls_due_early_whichever_way_dates_are_rounded(rounded, machine_error_s):
+    clock, chance, now = BucketClock(), random.Random(1), 0.0
+    machine = SimpleNamespace(now=lambda: now, wall_time=lambda: now + OFFSET_S + machine_error_s)
+    keeper = Timekeeper(SimpleNamespace(time=lambda: clock.read(now)), machine)
+    for _ in range(100):
+        now += chance.uniform(0, 3)
+        clock.observe(formatdate(rounded(now + OFFSET_S), usegmt=True).encode(), now - 0.02, now + 0.02)
+        keeper.note_reply()
+        assert max(keeper.earliest(), keeper.present(), keeper.proven_bounds()[0]) <= now + OFFSET_S
+    assert keeper.earliest() > now + OFFSET_S - 1.1
+
+
+@pytest.mark.parametrize("stamp_error_s", [-0.05, 86_400])
+def test_an_exact_stamp_spares_the_second_for_a_while_unless_it_is_wrong(stamp_error_s):
+    now = 0.0
+    machine = SimpleNamespace(now=lambda: now, wall_time=lambda: now + OFFSET_S)
+    keeper = Timekeeper(SimpleNamespace(time=lambda: now + OFFSET_S), machine)
+    keeper.note_reply()
+    keeper.note_stamp(OFFSET_S + stamp_error_s)
+    now = 10.0
+    assert now + OFFSET_S - keeper.earliest() == pytest.approx(0.05 if stamp_error_s < 0 else 1)
+    now = 100.0
+    assert now + OFFSET_S - keeper.earliest() == pytest.approx(1)

@@ -1,12 +1,16 @@
 """Which connection and which address a request takes, and where redirects send it."""
 
 import asyncio
+import select
 import socket
 import threading
+from contextlib import suppress
 
 import pytest
 from bucket.scripted_server import KEYS, refusal, reply
 
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored
 from bucketlog.environment import Environment
 
@@ -158,3 +162,47 @@ async def test_a_redirect_out_of_tls_or_from_a_stranger_is_not_followed(
     bucket = open_bucket("s3://b", KEYS | {"AWS_ENDPOINT_URL": server.endpoint, "AWS_CA_BUNDLE": certificate[0]})
     assert [(await bucket.get("k", **WAIT)).status for _ in range(2)] == [307, 307]
     assert other.requests == []
+
+
+async def test_the_first_connection_is_no_part_of_the_distance(scripted, monkeypatch):
+    async def slowly(*arguments):
+        env.now_s += 0.5
+        return await connect(*arguments)
+
+    def answer(_):
+        env.now_s += 0.25
+        return OK
+
+    env, connect = Stepped(), Dialer.connect
+    monkeypatch.setattr(Dialer, "connect", slowly)
+    client = BucketClient(scripted(answer, env)[0], env, 30)
+    await client.with_short_timeout(30, lambda s: client.bucket.get("k", timeout_s=s))
+    assert client.distance_s == 0.25
+
+
+@pytest.mark.parametrize("how", ["times out", "is cancelled"])
+@pytest.mark.parametrize("replaces", ['"e"', CREATE])
+async def test_an_abandoned_swap_hangs_up_only_once_it_is_answered(scripted, how, replaces):
+    """MinIO frees the key's lock on a hang-up, though its write may still land after the next swap's."""
+    arrived, abandoned, checked, hung_up = threading.Event(), threading.Event(), threading.Event(), []
+
+    def answer(request):
+        arrived.set()
+        abandoned.wait(30)
+        hung_up.append(bool(select.select([request.socket], [], [], 0.3)[0]))
+        with suppress(OSError):
+            request.socket.sendall(OK)
+        hung_up.append(bool(select.select([request.socket], [], [], 30)[0]))
+        checked.set()
+
+    bucket, server = scripted(answer)
+    put = asyncio.create_task(bucket.put("k", b"v", replaces=replaces, timeout_s=2 if how == "times out" else 30))
+    await asyncio.to_thread(arrived.wait, 30)
+    if how == "is cancelled":
+        put.cancel()
+    await asyncio.wait([put])
+    abandoned.set()
+    await asyncio.to_thread(checked.wait, 60)
+    assert hung_up == [replaces == CREATE, True]
+    server.answer = lambda _: OK
+    assert isinstance(await bucket.get("k", **WAIT), Fetched) and len(set(ports(server))) == 2

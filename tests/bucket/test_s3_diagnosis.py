@@ -48,6 +48,7 @@ async def test_read_only_is_a_valid_state(store, url):
         (Fault("denied", method="GET"), "error read", "s3:GetObject"),
         (Fault("denied", method="DELETE"), "error delete", "s3:DeleteObject"),
         (Fault("ignore_if_match"), "error conditions", "If-Match"),
+        (Fault("require_condition"), "error bell", "inbox/bell"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -6,12 +6,12 @@ import socket
 import pytest
 from bucket.scripted_server import KEYS, reply
 
-from bucketlog.bucket import dialer
+from bucketlog.bucket import host
 
 
 @pytest.fixture
 def bucket(serve, certificate, open_bucket):
-    dialer._tls_context.cache_clear()
+    host.tls_context.cache_clear()
     server = serve(reply(body=b"hello", etag='"e"'), certificate=certificate)
     return open_bucket("s3://b/p", {**KEYS, "AWS_ENDPOINT_URL": server.endpoint, "AWS_CA_BUNDLE": certificate[0]})
 

@@ -77,7 +77,9 @@ def test_a_source_can_be_vouched_for_and_its_replica_only_once_that_has_ended(si
     sites.use(sites.second, "ended")
     with pytest.raises(bucketlog.NotLive):
         sites.put("after", 2)
-    bucketlog.recover(sites.folder, to=URL)
+    with pytest.raises(bucketlog.NotLive, match="may still be live"):
+        bucketlog.recover(sites.folder, to=URL)
+    bucketlog.recover(sites.folder, to=URL, force=True)
     sites.put("after", 2)
     sites.use(sites.second)
     bucketlog.join(URL, fresh := tmp_path_factory.mktemp("fresh"))

@@ -140,7 +140,7 @@ async def test_a_doubtful_listing_is_not_an_empty_one(scripted, answer):
 @pytest.mark.parametrize(("encoding", "key"), [("<EncodingType>url</EncodingType>", "a b%&"), ("", "a+b%25&")])
 async def test_listed_keys_are_unescaped_only_if_the_server_escaped_them(scripted, encoding, key):
     bucket, _ = scripted(listing(COMPLETE + ENTRY.format("p/") + ENTRY.format("p/a+b%25&amp;") + encoding))
-    assert await bucket.list("", **WAIT) == Page([Listed(key, '"e"', 3, DATE)], None)
+    assert await bucket.list("", **WAIT) == Page([Listed(key, '"e"', 3, 1_799_174_958)], None)
 
 
 async def test_a_batch_that_was_partly_refused_is_not_deleted(scripted):

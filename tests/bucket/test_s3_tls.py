@@ -13,7 +13,7 @@ import pytest
 from bucket.scripted_server import KEYS, reply
 from waiting import readable
 
-from bucketlog.bucket import dialer
+from bucketlog.bucket import host
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored
 
 ON_BOTH_LOOPS = True
@@ -23,7 +23,7 @@ OK = reply(body=b"hello", etag='"e"')
 
 @pytest.fixture(autouse=True)
 def forget_trusted_certificates():
-    dialer._tls_context.cache_clear()
+    host.tls_context.cache_clear()
 
 
 @pytest.fixture
@@ -166,10 +166,10 @@ async def test_a_plain_endpoint_is_reached_through_its_proxy_unless_it_is_local(
 
 
 async def test_a_python_that_trusts_nobody_takes_botocores_authorities(secure, certificate, monkeypatch):
-    assert os.path.isfile(dialer._botocore_bundle())
+    assert os.path.isfile(host._botocore_bundle())
     for name in "SSL_CERT_FILE", "SSL_CERT_DIR", "REQUESTS_CA_BUNDLE":
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setattr(ssl.SSLContext, "load_default_certs", lambda *_: None)
     monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: ssl.DefaultVerifyPaths(*[None] * 6))
-    monkeypatch.setattr(dialer, "_botocore_bundle", lambda: certificate[0])
+    monkeypatch.setattr(host, "_botocore_bundle", lambda: certificate[0])
     assert (await secure()[0].get("k", **WAIT)).body == b"hello"

@@ -12,6 +12,7 @@ from minio_server import s3_client
 
 import bucketlog
 from bucketlog import errors
+from bucketlog.bucket.checksums import with_checksum
 from bucketlog.bucket.doctor import Severity, diagnose
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.s3 import S3Bucket
@@ -140,6 +141,15 @@ async def test_no_put_is_sent_on_a_failed_read_of_the_traits(store, url, fault):
     await bucket.close()
 
 
+async def test_traits_that_are_always_garbled_the_same_way_are_not_believed(store, url, folders):
+    await asyncio.to_thread(bucketlog.init, url, folders(), sse="aws:kms", sse_kms_key_id=KEY)
+    store.write(f"{url}/traits", store.read(f"{url}/traits").replace(b"arn:aws", b"arn:awz"))
+    bucket = S3Bucket(url, Environment())
+    assert "fails its checksum" in (await bucket.put("k", b"", replaces=CREATE, timeout_s=30)).detail
+    assert not store.list(f"{url}/k")
+    await bucket.close()
+
+
 def test_doctor_says_how_to_meet_a_new_policy_and_checkouts_then_do(store, url, folders):
     paths = checkouts(url, folders, 2)
     store.set_faults([Fault("require_sse")])
@@ -157,7 +167,12 @@ def test_doctor_notices_a_store_that_was_copied_to_a_server_with_other_traits(st
 
 
 @pytest.mark.parametrize(
-    "options", [{"sse": "rot13"}, {"sse_kms_key_id": KEY}, {"sse": "aws:kms", "sse_kms_key_id": "k\r\nx-amz-acl: a"}]
+    "options",
+    [
+        {"sse": "rot13"},
+        {"sse_kms_key_id": KEY},
+        *({"sse": "aws:kms", "sse_kms_key_id": key} for key in (None, "alias/team", "arn:k\r\nx-amz-acl: a")),
+    ],
 )
 def test_a_bad_encryption_is_refused_before_any_request(store, url, folders, options):
     with pytest.raises(errors.InvalidInput):
@@ -212,4 +227,6 @@ def test_a_backup_and_a_moved_store_are_encrypted_as_their_origin(store, url, fo
         db.move(f"{url}/second")
     race(paths, 2)
     assert store.fired() == [0]
-    assert store.read(f"{url}/backup/traits") == store.read(f"{url}/second/traits") == b'{"sse":"AES256"}'
+    assert (
+        store.read(f"{url}/backup/traits") == store.read(f"{url}/second/traits") == with_checksum(b'{"sse":"AES256"}')
+    )

@@ -3,7 +3,7 @@
 import pytest
 from upkeep_helpers import ON_REQUEST, fill, kept_records, records
 
-from bucketlog import Diverged, JoinRefused, aio
+from bucketlog import Diverged, JoinRefused, Unavailable, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -42,17 +42,26 @@ async def test_a_copy_with_a_write_that_the_bucket_lost_is_refused(collections):
         assert await kept_records(old) == held
 
 
-@pytest.mark.parametrize("trail", ["never left", "damaged", "missing", "denied"])
+@pytest.mark.parametrize("fault", ["missing", "denied", "stuck_bit"])
+@virtual
+async def test_a_trail_that_cannot_be_read_leaves_the_copy_as_it_is(fault):
+    with World(tuning=ON_REQUEST) as world:
+        _, old, held = await with_a_lost_write(world)
+        world.bucket.inject(fault, "GET", TRAIL)
+        with pytest.raises(Unavailable):
+            await old.machine.new_node().join()
+        assert await kept_records(old) == held
+
+
+@pytest.mark.parametrize("trail", ["never left", "damaged"])
 @virtual
 async def test_with_no_trail_to_tell_the_copy_is_kept_where_it_can_be_read(trail):
     with World(tuning=ON_REQUEST) as world:
         a, old, held = await with_a_lost_write(world)
         if trail == "never left":
             world.bucket.delete(TRAIL)
-        elif trail == "damaged":
-            world.bucket.write(TRAIL, world.bucket.read(TRAIL)[:-1])
         else:
-            world.bucket.inject(trail, "GET", TRAIL)
+            world.bucket.write(TRAIL, world.bucket.read(TRAIL)[:-1])
         await old.machine.new_node().join()
         back = await world.start("old")
         assert await records(back.db) == await records(a.db)

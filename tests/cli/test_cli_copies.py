@@ -29,6 +29,21 @@ def test_a_backup_is_read_refuses_writes_and_is_promoted_once_the_store_is_lost(
     assert reader("get", "k").out == "3\n" and cli.json("status")["url"] == f"{url}-backup"
 
 
+def test_doctor_says_whether_a_place_is_the_store_a_copy_or_closed(cli, store, url):
+    def home(*words):
+        [finding] = [each for each in cli.json("doctor", *words)["findings"] if each["check"] == "home"]
+        return f"{finding['severity']}: {finding['summary']}"
+
+    cli("backup", f"{url}-backup")
+    for key in store.list(url + "/"):
+        store.write(key.replace(url, f"{url}-copy"), store.read(key))
+    assert home().startswith("ok: This is the live store")
+    for kind in "backup", "copy":
+        assert home(f"{url}-{kind}").startswith(f"warning: {url}-{kind} is a {kind} of the store at {url}")
+    cli("move", f"{url}-new", "--yes")
+    assert home(url) == f"warning: {url} is closed: the store has moved to {url}-new."
+
+
 def test_a_move_asks_first_and_a_holder_keeps_its_lease(cli, teammate, url):
     assert "--yes" in cli("move", f"{url}-new", code=2).err
     with teammate.lease("x", ttl=30) as lease:

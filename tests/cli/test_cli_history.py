@@ -98,7 +98,7 @@ def test_dropping_history_leaves_a_commit_in_its_authors_name(cli, teammate, mis
     cli("gc")
     cli("gc", "--keep-history", "0", "--dry-run")
     assert teammate.sync().commit == 2
-    cli("gc", "--keep-history", "0", env={"BUCKETLOG_AUTHOR": "ada@desk"})
+    cli("gc", "--keep-history", "0", "--yes", env={"BUCKETLOG_AUTHOR": "ada@desk"})
     assert [(it.author, it.message) for it in teammate.log()] == [("ada@desk", "gc: drop the history before commit 2")]
     for words in ["rewind", "--to", "1", "--dry-run"], ["show", "2"], ["revert", "2"], ["scan", "--at", "1"]:
         assert cli.error(*words, code=1)["error"] == "HistoryGone"

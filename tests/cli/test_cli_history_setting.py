@@ -1,4 +1,4 @@
-"""`gc --keep-history` takes no bare number, asks at a terminal, and shows what it has set."""
+"""`gc --keep-history` takes no bare number, asks before history goes, and shows what it has set."""
 
 import pytest
 
@@ -9,8 +9,18 @@ def test_a_number_with_no_unit_is_refused(cli):
     cli("gc", "--keep-history", "0")
 
 
+def test_without_a_terminal_only_yes_lets_history_go(cli, teammate):
+    teammate.put("k", 1)
+    teammate.snapshot()
+    for words in ["0"], ["3d", "--remember"]:
+        assert "pass --yes" in cli("gc", "--keep-history", *words, code=2).err
+    cli("gc", "--keep-history", "30d", "--remember")
+    assert teammate.status().bucket.oldest_commit == 0
+    assert cli.json("gc", "--keep-history", "0", "--yes")["oldest_commit"] == 1
+
+
 def test_the_setting_shows_in_log_and_status(cli):
-    cli("gc", "--keep-history", "3d", "--remember")
+    cli("gc", "--keep-history", "3d", "--remember", "--yes")
     assert "keep 3d of history from now on, in place of 14d" in cli("log").out
     assert "history kept 3d" in " ".join(cli("status").out.split())
 

@@ -36,6 +36,25 @@ def test_the_manual_has_the_global_flags():
     assert flags_in(SECTIONS["Options of every command"]) >= {flag for it in GLOBAL_OPTIONS for flag in it.flags}
 
 
+@pytest.mark.parametrize("command", COMMANDS.values(), ids=COMMANDS)
+def test_a_repeated_option_adds_up_or_is_refused(command):
+    for option in *command.handler().options, *GLOBAL_OPTIONS:
+        if option.flags and option.placeholder and "action" not in option.settings:
+            values = option.settings.get("choices") or (["1h", "2h"] if option.placeholder == "TIME" else ["1", "2"])
+            with pytest.raises(bucketlog.InvalidInput, match=f"{option.flags[-1]} only once"):
+                parse([*command.name.split(), option.flags[0], values[0], option.flags[-1], values[1]])
+
+
+def test_lists_add_up_and_the_same_value_may_be_repeated():
+    _, args = parse(["-C", "x", "job", "submit", "report", "--after", "a", "--after", "b", "-C", "x"])
+    assert (args.after, args.directory) == (["a", "b"], "x")
+
+
+def test_a_column_cannot_be_given_two_types(cli):
+    words = "import - --format csv --key k --type n=bool --type n=int"
+    assert "more than one type" in cli(*words.split(), stdin="k,n\na,1\n", code=2).err
+
+
 def test_every_exported_name_exists():
     assert all(hasattr(bucketlog, name) for name in bucketlog.__all__)
 

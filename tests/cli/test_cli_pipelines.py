@@ -8,8 +8,7 @@ from cli.test_cli_runners import define, keys_that_hold, script, work_until_idle
 from shell import PATIENCE_S, next_event, until
 
 from bucketlog import Corrupt, InvalidInput, Unavailable
-from bucketlog.jobs import output
-from bucketlog.jobs.transcript import FIRST_BYTES
+from bucketlog.jobs.transcript import CHUNK_BYTES, FIRST_BYTES
 
 SECRET = "hunter2-hunter2"
 
@@ -44,8 +43,8 @@ def test_a_huge_log_keeps_its_start_and_its_end_and_a_lost_chunk_is_an_error(cli
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     whole = "".join(f"{n}\n" for n in range(1, 4_000_001))
-    note = f"\n[{len(whole) - FIRST_BYTES - output.CHUNK_BYTES:,} bytes are left out here]\n"
-    is_as_expected = logs_of(teammate, "one") == whole[:FIRST_BYTES] + note + whole[-output.CHUNK_BYTES :]
+    note = f"\n[{len(whole) - FIRST_BYTES - CHUNK_BYTES:,} bytes are left out here]\n"
+    is_as_expected = logs_of(teammate, "one") == whole[:FIRST_BYTES] + note + whole[-CHUNK_BYTES:]
     assert is_as_expected
     [key] = [key for key in store.list(url + "/output/") if key.endswith("/000003")]
     store.delete(key)
@@ -113,3 +112,20 @@ def test_a_runner_is_listed_paused_measured_and_drained(cli, teammate):
     cli("runner", "drain", "nobody", code=3)
     cli("runner", "drain", listed["name"])
     assert runner.wait(PATIENCE_S) == 0
+
+
+def test_a_prefix_of_ids_selects_one_run_of_a_pipeline(cli, teammate):
+    ids = ["run-1/build", "run-1/test", "run-1/é", "run-10/build", "run-2/build"]
+    teammate.commit(submit=[{"name": "step", "id": id} for id in ids])
+
+    def selected(command, *options):
+        return sorted(job["id"] for job in cli.json_lines("job", command, "--id-prefix", "run-1/", *options))
+
+    assert selected("list") == selected("cancel", "--dry-run") == selected("cancel") == ids[:3]
+    assert selected("list", "-n", "1") == ids[2:3]
+    assert [job["id"] for job in cli.json_lines("job", "list", "--state", "pending")] == ids[3:]
+    assert (selected("retry"), selected("retry", "--state", "cancelled")) == ([], ids[:3])
+    assert "empty" in cli.error("job", "cancel", "--id-prefix", "", code=2)["message"]
+    cli("job", "cancel", "run-2/build", "--id-prefix", "run", code=2)
+    assert [job.id for job in teammate.jobs.cancel_many(id_prefix="run-2")] == ids[4:]
+    assert [job.id for job in teammate.jobs.list("pending", id_prefix="run-1")] == ids[:4]

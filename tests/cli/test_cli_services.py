@@ -135,6 +135,18 @@ def test_watch_streams_and_says_how_to_resume(cli, teammate):
     assert re.search(rb"--after [23]`", watcher.communicate()[1]) and watcher.returncode == 130
 
 
+def test_watch_on_a_quiet_prefix_advises_a_commit_that_history_still_has(cli, teammate):
+    watcher = cli.start("watch", "quiet/")
+    assert b"after commit 0" in watcher.stderr.readline()
+    teammate.put("other", 0)
+    teammate.snapshot()
+    teammate.gc(keep_history=0)  # which gives watchers some seconds to pass the rounds that it drops
+    watcher.send_signal(signal.SIGINT)
+    [after] = re.findall(r"--after (\d+)`", watcher.communicate()[1].decode())
+    last = teammate.put("quiet/1", 1).commit
+    assert cli("watch", "quiet/", "--after", after, "--to", str(last)).out == f"{last}\tput\tquiet/1\t1\n"
+
+
 def test_watch_ends_when_its_reader_leaves_though_nothing_changes(cli):
     watcher = cli.start("watch")
     watcher.stderr.readline()
@@ -165,8 +177,8 @@ def test_top_is_live_and_gives_the_terminal_back(cli, teammate):
 def test_get_loads_nothing_heavy(cli):
     """Imports are most of its time."""
     loaded = cli("get", "a", env={"PYTHONPROFILEIMPORTTIME": "1"}, code=3).err
-    assert "sqlite3" in loaded
-    assert not re.search(r"botocore|prometheus|multiprocessing|uvloop|cronsim|tomllib|bucketlog\.jobs", loaded)
+    assert "zstandard" in loaded
+    assert not re.search(r"botocore|sqlite3|prometheus|multiprocessing|uvloop|cronsim|tomllib|bucketlog\.jobs", loaded)
 
 
 async def test_status_from_python(cli, url):
@@ -178,3 +190,44 @@ async def test_status_from_python(cli, url):
     assert (status.commit, status.lineage, status.url, status.state) == (1, saved.lineage, url, "current")
     assert status.path == os.fspath(cli.folder) and status.disk_bytes > 0 and not status.bucket.combining
     assert offline.bucket is None and offline.confirmed_age_s >= status.confirmed_age_s
+
+
+def test_a_hung_lock_shows_its_age_and_can_be_broken(cli, teammate, store):
+    hung = cli.start("lock", "deploy", "--ttl", "6", "--", "sleep", "1000")
+    until(teammate.leases)
+    assert re.search(r"oldest lease +deploy, held for", cli("status").out)
+    assert "oldest lease: deploy" in cli("top").out
+    store.set_faults([Fault("internal", method="LIST")])
+    assert cli.json("leases", "--offline")["state"] == "unchecked"
+    store.clear_faults()
+    assert "--yes" in cli("leases", "--break", "deploy", code=2).err
+    cli("leases", "--break", "other", "--yes", code=3)
+    broken = cli.json("leases", "--break", "deploy", "--yes", env={"BUCKETLOG_AUTHOR": "on call"})
+    assert (broken["state"], broken["broken_by"], broken["pid"]) == ("broken", "on call", hung.pid)
+    assert hung.wait(PATIENCE_S) == 6 and b"it was broken" in hung.stderr.read()
+    assert teammate.break_lease("deploy").generation == broken["generation"]
+    cli("lock", "deploy", "--", "true")
+
+
+def test_a_runner_is_unhealthy_in_an_outage_and_exports_its_jobs_age(cli, teammate, store):
+    (cli.folder / "bucketlog.toml").write_text(JOBS)
+    teammate.jobs.submit("gate", "hung")
+    url = next_event(cli.start("work", "--json", "--metrics", "0"), "serving metrics")["url"]
+    until(lambda: scrape(url)["bucketlog_oldest_running_job_seconds"] > 1)
+    assert (scrape(url)["bucketlog_healthy"], scrape(url)["bucketlog_overdue_schedules"]) == (1, 0)
+    store.set_faults([Fault("internal")])
+    until(lambda: scrape(url)["bucketlog_healthy"] == 0)
+    shown = cli("top", "--timeout", "1", code=7).out
+    assert "oldest job: hung" in shown and "unchecked" in shown
+    store.clear_faults()
+    until(lambda: scrape(url)["bucketlog_healthy"] == 1)
+
+
+def test_a_broken_lock_inside_a_job_is_not_regained(cli, teammate):
+    command = [*COMMAND, "lock", "deploy", "--", "sleep", "1000"]
+    (cli.folder / "bucketlog.toml").write_text(f"[jobs.deploy]\ncommand = {json.dumps(command)}")
+    teammate.jobs.submit("deploy", "d")
+    cli.start("work", "--until-idle")
+    until(lambda: teammate.break_lease("deploy"))
+    assert teammate.jobs.wait("d", timeout=PATIENCE_S).attempts[-1].exit_status == 6
+    assert [lease.state for lease in teammate.leases()] == ["broken"]

@@ -110,6 +110,17 @@ def test_an_unknown_outcome_can_be_settled(cli, store, url):
     assert cli.json("outcome", error["id"])["commit"] == 1
 
 
+def test_a_put_that_ended_unknown_cannot_land_after_a_delete_that_found_nothing(cli, teammate, store, url):
+    store.set_faults([Fault("hold", method="PUT", prefix=f"{url}/head", count=1)])
+    writer = cli.start("put", "a", "1", "--json")
+    store.wait_until_held()
+    writer.send_signal(signal.SIGTERM)
+    [id] = json.loads(writer.communicate()[1])["ids"]
+    assert "nothing was deleted" in cli("del", "--prefix", "a").out
+    store.clear_faults()
+    assert not teammate.outcome(id).saved and not teammate.get("a").exists
+
+
 @pytest.mark.parametrize(("fault", "code", "number"), [("hold_reply", 0, signal.SIGINT), ("hold", 3, signal.SIGTERM)])
 def test_an_interrupted_write_names_its_id(cli, teammate, store, url, fault, code, number):
     store.set_faults([Fault(fault, method="PUT", prefix=f"{url}/head", count=1)])

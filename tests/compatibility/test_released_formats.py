@@ -1,6 +1,8 @@
-"""What a released version stored, in the bucket or a checkout, must open whole in this one."""
+"""What the first release stored, in the bucket or a checkout, must open whole in this one."""
 
 import json
+import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -8,7 +10,7 @@ import pytest
 from write_fixture import describe
 
 import bucketlog
-from bucketlog.protocol.encoding import FORMAT_VERSION
+from bucketlog.protocol.head import HeadBytes
 
 FIXTURES = sorted(Path(__file__).parent.glob("format-*.tar.gz"))
 
@@ -26,18 +28,35 @@ def expected(request, store, tmp_path):
     return expected
 
 
-def test_this_format_has_a_fixture():
-    assert f"format-{FORMAT_VERSION}.tar.gz" in [path.name for path in FIXTURES]
-
-
-def test_the_checkout_opens_offline_then_catches_up_and_writes(expected, tmp_path):
+def test_the_checkout_opens_offline_then_catches_up_upgrades_and_writes(expected, store, tmp_path):
     with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:
         assert describe(db) == expected["checkout"]
         db.sync()
         assert describe(db) == expected["bucket"]
         assert not db.verify().repaired
-        assert db.commit(add={"count": 1}).commit == expected["bucket"]["position"]["commit"] + 1
+        with pytest.raises(bucketlog.NeedsUpgrade, match="bucketlog upgrade"):
+            db.commit(add={"count": 1})
+        assert f"{expected['url']}/lineages/anchor" not in store.list(expected["url"] + "/")
+        assert [holder.name for holder in db.upgrade(force=True).holders] == ["deploy"]
+        assert db.commit(add={"count": 1}).commit == expected["bucket"]["position"]["commit"] + 2
         assert db.get("count").value == 31
+    assert HeadBytes(store.read(expected["url"] + "/head")).whole().index.home.url == expected["url"]
+
+
+def test_the_command_says_whom_it_waits_for_and_upgrades_once(expected, tmp_path):
+    def run(*words, code=0):
+        command = [sys.executable, "-m", "bucketlog", "-C", tmp_path / "checkout", *words]
+        done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=False)
+        assert done.returncode == code, done.stderr
+        return done.stdout + done.stderr
+
+    assert "Run `bucketlog upgrade`" in run("put", "k", "1", code=13)
+    assert "lock 'deploy', held by fixture" in run("upgrade", "--dry-run")
+    assert "pass --yes" in run("upgrade", code=2)
+    assert "Waiting until no lease is held" in run("upgrade", "--yes", "--wait", "1.5", code=5)
+    assert json.loads(run("upgrade", "--yes", "--force", "--json"))["from_format"] == 1
+    assert "already in format 2" in run("upgrade")
+    run("put", "k", "1")
 
 
 def test_the_bucket_can_be_joined_with_its_history_leases_and_jobs(expected, tmp_path):

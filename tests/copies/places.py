@@ -30,7 +30,7 @@ def copy_by_hand(source, target):
 
 
 def open_places(world):
-    """Those whose head even release 0.1.0 would write to."""
+    """Those whose head is neither a backup's nor a forwarding address."""
     return [place.url for place in world.bucket.places.values() if kind_of(place.read("head") or b"") == Kind.FRONT]
 
 

@@ -9,7 +9,7 @@ from upkeep_helpers import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, re
 
 from bucketlog import Conflict, Corrupt, Error, InvalidInput, JoinRefused, LeaseHeld, NotLive, Unavailable
 from bucketlog.protocol import names
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 
@@ -67,6 +67,16 @@ async def test_a_later_backup_sends_only_what_is_new_and_forgets_what_the_store_
         assert set(place.keys("lineages/")) <= set(world.bucket.keys()) and place.read(names.TRAIL)
         assert await records(b.db) == await records(a.db)
         await b.db.verify(bucket=True)
+
+
+@virtual
+async def test_a_backup_copies_many_objects_at_a_time():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        for n in range(200):
+            await a.db.put(f"k/{n}", "x" * 5000)
+        world.bucket.distances_s["a"], began = 1, true_time()  # so that seconds count round trips
+        assert (await a.db.backup(BACKUP)).objects > 200 and true_time() - began < 70
 
 
 @pytest.mark.parametrize("harm", ["damaged", "deleted"])
@@ -199,17 +209,6 @@ async def test_a_store_that_is_live_is_not_recovered_elsewhere():
             with pytest.raises(Conflict, match="healthy"):
                 await recover_to(node, BACKUP)
         assert open_places(world) == [NEW]
-
-
-@virtual
-async def test_a_recovery_says_which_place_it_could_not_check():
-    with World(tuning=ON_REQUEST) as world:
-        a = await world.start("a")
-        await fill(a.db, 5)
-        await a.db.backup(BACKUP, endpoint=FAR)
-        b, before = await start_at(world, "b", BACKUP, FAR), contents(world.bucket)
-        assert f"{HOME} on virtual is NOT checked" in (await recover_to(b, BACKUP)).finding
-        assert (await b.db.put("k", 1)).commit > 10**9 and contents(world.bucket) == before
 
 
 @virtual

@@ -3,22 +3,13 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 from places import FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, head_of, records, recover
+from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, records, recover
 
 from bucketlog import Conflict, NotLive
 from bucketlog.protocol import names
-from bucketlog.protocol.places import home_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-def as_release_0_1_0_made_it(world):
-    head = head_of(world)
-    lineages = [replace(head.index.lineages[0], cause="init"), *head.index.lineages[1:]]
-    world.bucket.write("head", replace(head, index=replace(head.index, lineages=lineages)).encode())
-    world.bucket.delete(names.ANCHOR)
 
 
 @pytest.mark.parametrize("url, endpoint", [(NEW, None), ("s3://other/store", None), (HOME, FAR), (NEW, FAR)])
@@ -96,7 +87,9 @@ async def test_another_name_for_the_same_server_is_no_copy_and_is_examined_once(
             b = await start_at(world, "b", HOME, FAR, follow=False)
             await b.db.put("k", value)
         assert (await records(a.db))["k"][0] == 2
-        assert sum(world.bucket.count("LIST", names.ANCHOR, node.name) for node in b.machine.nodes) == 1
+        assert (
+            sum(world.bucket.count("LIST", names.ANCHOR, node.name) for node in b.machine.nodes) == 2
+        )  # which must agree
 
 
 @virtual
@@ -111,18 +104,37 @@ async def test_a_place_that_has_become_a_copy_refuses_a_checkout_that_once_wrote
         assert contents(world.bucket) == before
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @virtual
-async def test_a_store_from_release_0_1_0_gains_its_home_with_its_next_write():
+async def test_a_mirror_at_the_old_address_refuses_a_checkout_that_once_wrote_there(is_restarted):
     with World() as world:
-        await (await world.start("old", follow=False)).db.put("k", 1)
-        as_release_0_1_0_made_it(world)
-        b = await world.start("b")
-        assert (await b.db.get("k")).value == 1 and home_of(head_of(world).index) is None
-        assert (await b.db.put("k", 2)).commit == 2
-        assert home_of(head_of(world).index).url == HOME
-        copy_by_hand(world.bucket, world.bucket.place(HOME, FAR))
-        with pytest.raises(NotLive):
-            await (await start_at(world, "c", HOME, FAR)).db.put("k", 3)
+        a, away = await world.start("a"), await world.start("away", follow=False)
+        await away.db.put("k", 1)
+        await a.db.move(HOME, endpoint=FAR)
+        before = contents(copy_by_hand(world.bucket.place(HOME, FAR), world.bucket))
+        await asyncio.sleep(5)
+
+        async def lease(db):
+            async with db.lease("x", ttl=3):
+                pytest.fail("a mirror granted a lease")
+
+        for write in lambda db: db.move(NEW), lambda db: db.put("k", 2), lease:
+            away = await world.start("away", follow=False) if is_restarted else away
+            with pytest.raises(NotLive, match=FAR):
+                await write(away.db)
+        assert contents(world.bucket) == before and not world.bucket.place(NEW).objects
+
+
+@virtual
+async def test_a_checkout_with_another_name_for_the_server_writes_on_through_a_move():
+    with World() as world:
+        a = await world.start("a")
+        for url in HOME, NEW:
+            world.bucket.place(url, FAR).objects = world.bucket.place(url).objects
+        b = await start_at(world, "b", HOME, FAR, follow=False)
+        await b.db.put("k", 1)
+        await a.db.move(NEW)
+        assert await b.db.put("k", 2) and (await records(a.db))["k"][0] == 2
 
 
 @virtual

@@ -93,6 +93,33 @@ async def test_no_checkout_goes_to_another_server_untold(url):
         assert await records(db := await told.run(told.open())) == expected and await db.put("k", 1)
 
 
+@pytest.mark.parametrize("runner_dies", [False, True])
+@virtual
+async def test_a_move_to_another_server_starts_no_job_again(runner_dies):
+    with World() as world:
+        a, runner, starts = await world.start("a", follow=False), await world.start("runner"), []
+
+        async def job(running):
+            starts.append(running.id)
+            await asyncio.sleep(100)
+
+        await a.db.jobs.submit("job", id="long")
+        working = runner.spawn(runner.db.work({"job": job}, until_idle=True))
+        await until(lambda: starts)
+        with pytest.raises(Conflict, match="Jobs are running, such as 'long'"):
+            await a.db.move(NEW, endpoint=FAR)
+        assert open_places(world) == [HOME]
+        if runner_dies:
+            runner.crash()
+            await asyncio.sleep(40)
+        else:
+            await working
+        await a.db.move(NEW, endpoint=FAR)
+        db = (await start_at(world, "there", NEW, FAR)).db
+        await db.work({"job": job}, until_idle=True)
+        assert len(starts) == 1 + runner_dies and (await db.jobs.show("long")).state == "done"
+
+
 def test_a_move_that_is_killed_at_any_step_leaves_one_store_and_can_be_finished():
     @virtual
     async def attempt(puts):
@@ -175,7 +202,7 @@ async def test_what_was_uploaded_to_the_old_place_is_uploaded_again(upload):
 @pytest.mark.parametrize("has_renewed", [False, True])
 @virtual
 async def test_a_holder_that_does_not_follow_can_renew_no_more(has_renewed):
-    """As one of release 0.1.0, whose local copy a newer process keeps current."""
+    """Another process keeps its local copy current."""
     with World() as world:
         a, holder = await world.start("a"), await world.start("holder")
         lease = await holder.run(acquire(checkout_of(holder.db), "lock/x", 30))

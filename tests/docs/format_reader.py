@@ -5,7 +5,7 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec.msgpack import decode
-from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_digest, xxh3_128_intdigest
 from zstandard import decompress
 
 FRONT, INDEX, SEGMENT, ATTACHMENT, MANIFEST = 1, 2, 3, 4, 5
@@ -27,7 +27,7 @@ def filled(fields, *defaults):
 
 def payload(kind, data):
     magic, version, found_kind, _, _, size = struct.unpack_from("<4sBB16s8sI", data)
-    assert (magic, version, found_kind) == (b"BKLG", 1, kind)
+    assert (magic, found_kind) == (b"BKLG", kind) and version in (1, 2)
     assert xxh3_128_digest(data[: 34 + size]) == data[34 + size : 50 + size]
     return data[34 : 34 + size]
 
@@ -38,8 +38,9 @@ def frames(data):
             "<16sI16s8s16sQQQdIIB", data
         )
         assert sha256(data[16:size]).digest()[:16] == chain
-        body = data[101 + 17 * n : size - (2 * changes if flags & 4 else 0)]
-        yield Frame(chain, previous, round, commit, data[101 + 16 * n : 101 + 17 * n], decode(decompress(body)))
+        verdicts_at = 101 + (9 * n + 1 + 8 * data[101 + 9 * n] if flags & 32 else 16 * n)
+        body = data[verdicts_at + n : size - (2 * changes if flags & 4 else 0)]
+        yield Frame(chain, previous, round, commit, data[verdicts_at : verdicts_at + n], decode(decompress(body)))
         data = data[size:]
 
 
@@ -66,8 +67,9 @@ def frame_rows(get, frame):
     committed = [note for note, verdict in zip(notes, frame.verdicts, strict=True) if verdict == 0]
     for commit, note in enumerate(committed, frame.commit - len(committed) + 1):
         if attachment := filled(note, "", "", "")[2]:
-            writes = decode(decompress(payload(ATTACHMENT, get(attachment))))
-            yield from ((key, value, commit) for key, value in zip(*writes, strict=True))
+            data = payload(ATTACHMENT, get(attachment))
+            for page in decode(data)[1] if data[0] == 0x92 else [data]:
+                yield from ((key, value, commit) for key, value in zip(*decode(decompress(page)), strict=True))
         yield from (row for row in zip(*changes, strict=True) if row[2] == commit)
 
 
@@ -75,15 +77,19 @@ def read_store(get):
     """The last commit, and every record as key: (value, version). `get` gives an object's bytes by its key."""
     head = get("head")
     front = payload(FRONT, head)
-    (_, _, _, commit, last_chain, digest, *_), _, _, frames_bytes, *_ = decode(front)
-    rest = head[50 + len(front) :]
-    _, snapshots, segments, *_ = decode(payload(INDEX, rest[frames_bytes:]))
+    (store_id, _, _, commit, last_chain, digest, log_bytes, _), *fields = decode(front)
+    _, _, _, frames_bytes, (origin, _) = fields
+    trailer = head[log_bytes - origin :]
+    assert head[4] == 2 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
+    assert xxh3_64_digest(store_id + last_chain + trailer[:-9]) == trailer[-9:-1]
+    inline = head[log_bytes - frames_bytes - origin : log_bytes - origin]
+    _, snapshots, segments, *_ = decode(payload(INDEX, head[50 + len(front) :]))
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)
 
     parts = decode(decompress(payload(MANIFEST, get(manifest))))[1] if manifest else []
     rows = [row for ref in parts for row in part_rows(get, ref, reset_commit)]
     sealed = [frame for key, _, last, *_ in segments if last > round for frame in frames(payload(SEGMENT, get(key)))]
-    for frame in [*sealed, *reversed(list(frames(rest[:frames_bytes])))]:
+    for frame in [*sealed, *frames(inline)]:
         if frame.round > round:
             assert frame.previous == chain
             round, chain = frame.round, frame.chain

@@ -2,13 +2,14 @@
 
 import os
 import re
+import shutil
 import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from manual import blocks_of
+from manual import blocks_of, text_of
 
 import bucketlog
 
@@ -82,6 +83,66 @@ def test_the_worked_pipeline(url):
 
 def test_the_python_reference(url):
     run_python("".join(text for _, text in blocks_of("docs/python.md")).replace(REAL_URL, url))
+
+
+def recipe(title, url):
+    section = text_of("docs/recipes.md").partition(f"## {title}\n")[2]
+    return re.search(r"^```\w+\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)[1].replace(REAL_URL, url)
+
+
+@pytest.fixture
+def db(url):
+    bucketlog.init(url)
+    with bucketlog.open(max_staleness=0, follow=False) as db:
+        yield db
+
+
+@pytest.fixture
+def git(monkeypatch):
+    for name in "GIT_AUTHOR_NAME", "GIT_AUTHOR_EMAIL", "GIT_COMMITTER_NAME", "GIT_COMMITTER_EMAIL":
+        monkeypatch.setenv(name, "test")
+    monkeypatch.setenv("GIT_CONFIG_GLOBAL", os.devnull)
+
+
+def test_the_recipe_for_ci(url, git):
+    bucketlog.init(url, "other")
+    assert "Jobs: 1 done." in run_shell(recipe("CI and containers", url))
+
+
+def test_the_recipe_for_worktrees(url, git):
+    bucketlog.init(url, "other")
+    assert '"hotfix"' in run_shell(recipe("Git worktrees", url))
+
+
+def test_the_recipe_for_a_deploy_lock(db, url):
+    assert "fencing token 1\n" in run_shell(recipe("A deploy lock", url))
+    assert (db.get("deploys/production").value, db.leases()) == ("v42", [])
+
+
+@pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
+def test_the_recipe_for_another_language(db, url):
+    for _ in "absent", "present":
+        assert run("node", "-e", recipe("From another language", url)) == "api\n"
+
+
+def test_the_recipe_for_old_results(db, url):
+    days = [run("date", "-d", f"{ago} days ago", "+%F").strip() for ago in (90, 1)]
+    db.commit(put={f"results/{day}/a": 1 for day in days})
+    run_shell(recipe("Keeping 90 days of results", url))
+    assert list(db.scan().keys()) == [f"results/{days[1]}/a"]
+
+
+def test_the_recipe_for_being_on_call(db, url):
+    db.jobs.submit("nightly", "nightly-17")
+    with pytest.raises(bucketlog.LeaseLost), db.lease("deploy"):
+        printed = run_shell(recipe("On call", url))
+    assert "oldest lease" in printed and [lease.state for lease in db.leases()] == ["broken"]
+
+
+def test_the_recipe_for_upgrading(db, url):
+    Path("bucketlog.toml").write_text('[jobs.nightly]\ncommand = ["true"]\nschedule = "@daily"\n')
+    run_shell(recipe("Upgrading", url))
+    assert [schedule.name for schedule in db.schedules.list()] == ["nightly"]
 
 
 def test_the_commands_for_operators(url):

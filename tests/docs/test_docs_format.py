@@ -16,6 +16,7 @@ SMALL = Tuning(
     attachment_bytes=2000,
     block_records=3,
     part_records=20,
+    tail_changes=70,
     import_commit_bytes=200,
     import_commit_share=0,
 )
@@ -39,6 +40,7 @@ async def test_a_reader_written_from_the_page_reads_every_kind_of_store():
             for n in range(10):
                 await asyncio.gather(db.put(f"k{n}", [n, "é"]), db.delete(f"k{n - 3}"), db.commit(add={"n": 1}))
             await db.commit(put={f"big{n}": "x" * 50 for n in range(60)}, delete=["k9"], add={"n": 1})
+            await db.commit(put={f"paged{n}": "x" * 50 for n in range(80)})
             await compare()
 
         await write_more()

@@ -4,7 +4,7 @@ import inspect
 import re
 
 import pytest
-from manual import PAGES, ROOT, prose_of, text_of
+from manual import LAB_PAGES, PAGES, ROOT, prose_of, text_of
 
 import bucketlog
 from bucketlog import aio
@@ -34,7 +34,7 @@ def parameters_of(function):
     return {name: parameter.default for name, parameter in parameters.items() if name not in unlisted}
 
 
-@pytest.mark.parametrize("page", PAGES)
+@pytest.mark.parametrize("page", PAGES + LAB_PAGES)
 def test_links_lead_somewhere(page):
     broken = []
     for link in re.findall(r"\]\((?!https?://)([^)]+)\)", prose_of(page)):
@@ -51,7 +51,8 @@ def test_the_readme_lists_every_page():
 
 def test_cited_tests_exist():
     defined = {name for path in ROOT.glob("tests/**/*.py") for name in re.findall(r"def (test_\w+)", path.read_text())}
-    cited = {name for page in PAGES for name in re.findall(r"`(test_\w+)`", text_of(page))}
+    pages = [*PAGES, "journal/promises-and-tests.md"]
+    cited = {name for page in pages for name in re.findall(r"`(test_\w+)`", text_of(page))}
     assert cited and cited - defined == set()
 
 

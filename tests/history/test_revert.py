@@ -74,6 +74,100 @@ async def test_commits_can_be_reverted_newest_first_and_a_revert_can_be_reverted
         assert await values(db) == {"k": 0}
 
 
+@pytest.mark.parametrize("size", [1, 3000])
+@pytest.mark.parametrize("is_sealed", [False, True])
+@virtual
+async def test_a_key_that_someone_has_written_again_to_the_same_effect_is_theirs(size, is_sealed):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = (await world.start("a")).db, (await world.start("b")).db
+        gone, flags = ["p/deleted", "p/came and went", "p/untouched"], ["flag", "imported", "same", "untouched"]
+        await a.commit(put=dict.fromkeys(gone + flags, False))
+        mistake = await a.commit(delete_prefix=["p/"], put=dict.fromkeys(flags, True))
+        padding = {"padding": "x" * size}
+        await b.commit(put={"flag": False, "p/came and went": 1} | padding, delete=["p/deleted"])
+        await bulk_import(b, {"imported": True})
+        await b.commit(put={"flag": True, "same": True} | padding, delete=["p/came and went"])
+        await b.revert((await b.put("imported", 5)).commit)
+        if is_sealed:
+            await fill(b, 40)
+            await b.keep_up()
+        theirs = ["flag", "imported", "p/came and went", "p/deleted", "same"]
+        with pytest.raises(Conflict) as refusal:
+            await a.revert(mistake.commit)
+        assert refusal.value.keys == theirs
+        assert (await a.revert(mistake.commit, skip_changed=True)).skipped == theirs
+        assert [(await a.get(key)).value for key in gone + flags] == [None, None, False, True, True, True, False]
+
+
+@pytest.mark.parametrize("skip_changed", [False, True])
+@pytest.mark.parametrize("moment", ["before it is prepared", "while its swap is on the way", "by an import"])
+@virtual
+async def test_a_deletion_that_gets_in_just_before_it_stands_and_the_key_never_shows(monkeypatch, moment, skip_changed):
+    with World(tuning=ON_REQUEST) as world:
+        node, b = await world.start("a"), (await world.start("b")).db
+        a = node.db
+        await a.commit(put={"p/ours": 1, "p/theirs": 1})
+        mistake = await a.commit(delete_prefix=["p/"])
+        owner, name = (node.bucket, "put") if "swap" in moment else (a._checkout, "commit")
+        send = getattr(owner, name)
+
+        async def after_a_rival(*args, **options):
+            if name == "commit" or args[0] == "head":
+                monkeypatch.undo()
+                if "import" in moment:
+                    await bulk_import(b, {"p/theirs": 2})
+                await b.delete("p/theirs")
+            return await send(*args, **options)
+
+        monkeypatch.setattr(owner, name, after_a_rival)
+        if skip_changed:
+            done = await a.revert(mistake.commit, skip_changed=True)
+            assert (done.restored, done.skipped, await values(a)) == (1, ["p/theirs"], {"p/ours": 1})
+        else:
+            with pytest.raises(Conflict) as refusal:
+                await a.revert(mistake.commit)
+            assert (refusal.value.keys, await values(a)) == (["p/theirs"], {})
+        assert (await a.sync()).commit == mistake.commit + 1 + ("import" in moment) + skip_changed
+
+
+@pytest.mark.parametrize("seed", range(12))
+@virtual
+async def test_a_write_stands_until_it_is_reverted_or_rewound(seed):
+    """The model names the write that the key's state comes from, after each commit."""
+    with World(tuning=ON_REQUEST) as world:
+        db, random = (await world.start("a")).db, Random(seed)
+        states, rewinds = [(0, None)], set()
+        while len(states) < 40:
+            past = random.randrange(max(1, len(states) - 5), len(states)) if states[1:] else 0
+            if not past or (dice := random.random()) < 0.3:
+                value = random.choice([None, 1, 2])
+                await (db.put("k", value) if value else db.delete("k"))
+                states.append((len(states), value))
+            elif dice < 0.4:
+                rewinds.add((await db.rewind(past)).commit)
+                states.append(states[past])
+            elif past not in rewinds and states[past][1] != states[past - 1][1]:
+                done = await db.revert(past, skip_changed=True, message="any")
+                is_first_hand = states[past][0] == past
+                assert done.skipped if states[-1] != states[past] else done.commit or not is_first_hand
+                if done.commit:
+                    states.append(states[past - 1])
+            assert ((record := await db.get("k")).commit, record.value) == (len(states) - 1, states[-1][1])
+
+
+@virtual
+async def test_a_revert_names_the_jobs_that_its_commit_submitted():
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        old = await db.jobs.submit("job", "old")
+        saved = await db.commit(put={"k": 1}, submit=[{"name": "job", "id": id} for id in ("new", "old")])
+        await db.jobs.cancel("old")
+        retried = await db.jobs.retry("old")
+        for commit, jobs in (old.commit, ["old"]), (saved.commit, ["new"]), (retried.commit, []):
+            assert (await db.revert(commit, dry_run=True)).jobs == (await db.revert(commit)).jobs == jobs
+        assert (await db.log(limit=1))[0].system_changes == []
+
+
 @virtual
 async def test_leases_jobs_rewinds_and_collected_commits_are_not_reverted():
     with World(tuning=ON_REQUEST) as world:
@@ -123,11 +217,11 @@ async def test_a_write_that_gets_in_just_before_it_is_never_undone(races, skip_c
         await a.db.commit(put=dict.fromkeys(keys, "old"))
         mistake = await a.db.commit(put=dict.fromkeys(keys, "wrong"))
 
-        async def commit_after_a_rival(request, fences, commit=a.db._checkout.commit):
+        async def commit_after_a_rival(request, fences, large, commit=a.db._checkout.commit):
             if len(theirs) < races:
                 await b.db.put(key := random.choice(keys), "theirs")
                 theirs[key] = "theirs"
-            return await commit(request, fences)
+            return await commit(request, fences, large=large)
 
         monkeypatch.setattr(a.db._checkout, "commit", commit_after_a_rival)
         if skip_changed:
@@ -153,10 +247,10 @@ async def test_too_many_keys_for_one_commit_are_all_checked_first_and_can_be_fin
             await db.revert(mistake)
         assert (await db.sync()).commit == last.commit
 
-        async def commit_once(request, fences, commit=db._checkout.commit):
+        async def commit_once(request, fences, large, commit=db._checkout.commit):
             if db.position.commit > last.commit:
                 raise Unavailable("down")
-            return await commit(request, fences)
+            return await commit(request, fences, large=large)
 
         with monkeypatch.context() as outage:
             outage.setattr(db._checkout, "commit", commit_once)

@@ -29,7 +29,16 @@ class Starts(list):
 
 
 async def start_runner(world, name, functions, **options):
+    return _working(await world.start(name), functions, options)
+
+
+async def apply_and_start(world, name, functions, **options):
     node = await world.start(name)
+    await node.run(node.db.apply(functions))
+    return _working(node, functions, options)
+
+
+def _working(node, functions, options):
     node.control = WorkControl()
     node.working = node.spawn(node.db.work(functions, control=node.control, **options))
     return node

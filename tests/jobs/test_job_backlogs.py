@@ -4,11 +4,12 @@ import asyncio
 import gc
 
 import pytest
-from job_world import outcomes, start_runner, until
+from job_world import Starts, outcomes, start_runner, until
 
 from bucketlog.jobs import keys
 from bucketlog.jobs.attempt import LiveAttempt
 from bucketlog.protocol.records import prefix_end
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -38,6 +39,29 @@ async def test_a_brief_job_costs_one_commit(world, starts, runners, concurrency)
     first = (await db.commit(submit=backlog(200))).commit
     await require_done_once(db, starts, 200)
     assert (await db.sync()).commit - first <= 200 + 4 * runners * concurrency
+
+
+@virtual
+async def test_a_backlog_is_sorted_once_it_is_over():
+    with World(tuning=Tuning(tail_changes=6000)) as world:
+        laptop, starts = await world.start("laptop"), Starts()
+        await laptop.db.commit(submit=backlog(3000))
+        await asyncio.sleep(1)
+        await start_runner(world, "runner", starts.definition(), concurrency=100)
+        await until(lambda: len(starts) > 1000)
+        assert not laptop.db._checkout.view().tables.runs
+        await require_done_once(laptop.db, starts, 3000)
+        await until(lambda: laptop.db._checkout.view().tables.runs)
+
+
+@virtual
+async def test_one_slow_job_does_not_double_the_commits_of_the_rest(world, starts):
+    db = (await world.start("director")).db
+    await start_runner(world, "runner", starts.definition(), concurrency=10)
+    await asyncio.sleep(10)
+    first = (await db.commit(submit=backlog(300, lambda n: 2 if n == 30 else 0.2))).commit
+    await require_done_once(db, starts, 300)
+    assert (await db.sync()).commit - first <= 350
 
 
 @virtual

@@ -53,6 +53,8 @@ def test_a_failed_command_keeps_the_end_of_its_output_and_no_result(db):
     [
         ('echo "{oops" > "$BUCKETLOG_RESULT"', "BUCKETLOG_RESULT is not JSON"),
         ("""echo '{"puts": 1}' > "$BUCKETLOG_RESULT" """, "no field 'puts'"),
+        ('false | cat > "$BUCKETLOG_RESULT"', "holds no document"),
+        ('echo null > "$BUCKETLOG_RESULT"', "holds no document"),
         ('mkfifo "$BUCKETLOG_RESULT"', "ordinary file"),
     ],
 )

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import start_runner, until
+from job_world import apply_and_start, start_runner, until
 from msgspec.structs import replace
 
 from bucketlog import Unavailable
@@ -29,7 +29,7 @@ async def wrong_dates(world, error_s, seconds):
 async def test_wrong_dates_move_no_slot_or_delay_and_forget_no_id(starts, error_s, is_new, seconds):
     with World(tuning=Tuning(job_prune_interval_s=5)) as world:
         definition = starts.definition(schedule="*/2 * * * *")
-        runner = await start_runner(world, "a", definition)
+        runner = await apply_and_start(world, "a", definition)
         await runner.db.jobs.submit("job", "finished")
         await runner.db.jobs.submit("job", "tomorrow", delay=86_400)
         await asyncio.sleep(10)
@@ -47,7 +47,7 @@ async def test_wrong_dates_move_no_slot_or_delay_and_forget_no_id(starts, error_
 async def test_a_mark_that_a_long_spell_moved_ahead_is_moved_back(starts):
     with World(tuning=Tuning(job_prune_interval_s=5)) as world:
         definition = starts.definition(schedule="*/2 * * * *")
-        runner = await start_runner(world, "a", definition)
+        runner = await apply_and_start(world, "a", definition)
         await runner.db.jobs.submit("job", "finished")
         await asyncio.sleep(10)
         runner.crash()
@@ -63,7 +63,7 @@ async def test_a_mark_that_a_long_spell_moved_ahead_is_moved_back(starts):
 @virtual
 async def test_a_jump_of_the_machines_date_moves_nothing(starts, error_s):
     with World(tuning=Tuning(job_prune_interval_s=5)) as world:
-        runner = await start_runner(world, "a", starts.definition(schedule="* * * * *"))
+        runner = await apply_and_start(world, "a", starts.definition(schedule="* * * * *"))
         await asyncio.sleep(70)
         runner.machine.clock.wall_error_s = error_s
         await asyncio.sleep(60)
@@ -115,6 +115,44 @@ async def test_a_cancel_under_a_wrong_date_keeps_the_id(starts):
         assert (await runner.db.jobs.show("j")).state == "cancelled"
 
 
+DOOMED = {"name": "job", "id": "skipped", "after": ["cancelled"]}
+DOOMED_SUBMITTERS = {
+    "submit": lambda db: db.jobs.submit(**DOOMED),
+    "commit": lambda db: db.commit(submit=[DOOMED]),
+    "transact": lambda db: db.transact(lambda tx: tx.submit(**DOOMED)),
+}
+
+
+@pytest.mark.parametrize("submit", DOOMED_SUBMITTERS.values(), ids=DOOMED_SUBMITTERS)
+@virtual
+async def test_a_job_that_is_skipped_as_it_is_submitted_under_an_old_date_keeps_its_id(starts, submit):
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        engineer = await world.start("engineer")
+        await engineer.db.jobs.submit("job", "cancelled")
+        await engineer.db.jobs.cancel("cancelled")
+        world.bucket.clock_error_s = -MONTH_S
+        engineer = await world.start("engineer", follow=False)
+        await engineer.run(submit(engineer.db))
+        world.bucket.clock_error_s = 0
+        runner = await start_runner(world, "a", starts.definition())
+        await asyncio.sleep(30)
+        assert (await runner.db.jobs.show("skipped")).state == "cancelled"
+
+
+@virtual
+async def test_a_job_that_a_failure_skips_under_an_old_date_keeps_its_id(starts):
+    async def fails(job):
+        raise ValueError
+
+    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+        spell = asyncio.create_task(wrong_dates(world, -MONTH_S, 12))
+        runner = await start_runner(world, "a", {"job": replace(starts.definition(retries=0)["job"], function=fails)})
+        await runner.db.commit(submit=[{"name": "job", "id": "j"}, {"name": "job", "id": "skipped", "after": ["j"]}])
+        await spell
+        await asyncio.sleep(100)
+        assert (await runner.db.jobs.show("skipped")).state == "cancelled"
+
+
 SUBMITTERS = {
     "submit": lambda db: db.jobs.submit("job", delay=300),
     "commit": lambda db: db.commit(put={"k": 1}, submit=[{"name": "job", "delay": 300}]),
@@ -146,7 +184,7 @@ async def test_a_delay_depends_on_neither_the_submitters_clock_nor_a_wrong_date(
 @pytest.mark.parametrize("error_s", [600, -600])
 @virtual
 async def test_a_change_from_a_machine_with_a_wrong_clock_starts_from_now(world, starts, error_s):
-    await start_runner(world, "a", starts.definition())
+    await apply_and_start(world, "a", starts.definition())
     world.machine("engineer").clock.wall_error_s = error_s
     engineer = await world.start("engineer", follow=False)
     await engineer.run(engineer.db.schedules.apply(starts.definition(schedule="* * * * *", missed="all")))
@@ -203,3 +241,71 @@ async def test_pruning_sees_through_times_that_0_1_0_took_from_a_wrong_date(worl
     runner = await start_runner(world, "a", starts.definition())
     await asyncio.sleep(10)
     assert [job.id for job in await runner.db.jobs.list()] == ["just ended"]
+
+
+async def start_a_month_ahead(world, name, definitions=None):
+    """Its machine bears the bucket's wrong date out, so it has no reason to doubt it."""
+    await world.start(name, follow=False)
+    world.bucket.clock_error_s = world.machine(name).clock.wall_error_s = MONTH_S
+    return await (start_runner(world, name, definitions) if definitions else world.start(name, follow=False))
+
+
+@pytest.mark.parametrize("limit", [None, 1])
+@pytest.mark.parametrize("runners_error_s", [0, 3600, -3600, MONTH_S])
+@virtual
+async def test_a_delay_that_was_dated_a_month_ahead_lasts_as_long_as_was_asked(world, starts, limit, runners_error_s):
+    world.machine("a").clock.wall_error_s = runners_error_s
+    runner = await apply_and_start(world, "a", starts.definition(limit=limit))
+    await asyncio.sleep(40)
+    engineer, began_at = await start_a_month_ahead(world, "engineer"), true_time()
+    job = await engineer.run(engineer.db.jobs.submit("job", "late", delay=300))
+    assert job.due_at > EPOCH_S + MONTH_S
+    await asyncio.sleep(12)
+    world.bucket.clock_error_s = 0
+    await runner.db.jobs.submit("job", "next", after=["late"])
+    await until(lambda: len(starts) == 2, 400)
+    assert began_at + 299 <= starts[0][2] < began_at + 305
+
+
+@virtual
+async def test_a_misdated_delay_is_put_right_for_runners_that_never_stay_for_all_of_it(world, starts):
+    engineer, began_at = await start_a_month_ahead(world, "engineer"), true_time()
+    await engineer.run(engineer.db.jobs.submit("job", delay=300))
+    world.bucket.clock_error_s = 0
+    for _ in range(4):
+        runner = await start_runner(world, "a", starts.definition())
+        await asyncio.sleep(100)
+        runner.crash()
+    assert starts and began_at + 299 <= starts[0][2] < began_at + 330
+
+
+@virtual
+async def test_a_retry_that_was_dated_a_month_ahead_waits_only_for_its_backoff(world, starts):
+    async def fails_once(job):
+        await starts.run(job)
+        assert job.attempt > 1
+
+    definitions = {"job": replace(starts.definition(retries=1, backoff=100)["job"], function=fails_once)}
+    wrong = await start_a_month_ahead(world, "wrong", definitions)
+    await wrong.db.jobs.submit("job", "j")
+    await asyncio.sleep(10)
+    assert (await wrong.db.jobs.show("j")).due_at > EPOCH_S + MONTH_S
+    wrong.crash()
+    world.bucket.clock_error_s = 0
+    await start_runner(world, "a", definitions)
+    await until(lambda: len(starts) == 2, 200)
+    assert 100 <= starts[1][2] - starts[0][2] < 130
+
+
+@virtual
+async def test_a_runner_whose_dates_are_all_behind_shortens_no_delay(world, starts):
+    engineer = await world.start("engineer", follow=False)
+    await engineer.run(engineer.db.jobs.submit("job", delay=300))
+    world.machine("a").clock.wall_error_s, world.bucket.clock_error_s = -MONTH_S, -3600
+    wrong = await start_runner(world, "a", starts.definition())
+    await asyncio.sleep(100)
+    wrong.crash()
+    world.bucket.clock_error_s = 0
+    await start_runner(world, "b", starts.definition())
+    await until(lambda: starts, 400)
+    assert 299 <= starts[0][2] < 305

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from bucketlog import InvalidInput
-from bucketlog.jobs.definitions import gather_definitions, read_config
+from bucketlog.jobs.definitions import read_config
 
 GOOD = '[jobs.index]\ncommand = ["echo", "é"]\nschedule = "0 2 * * *"\ntimezone = "Europe/Paris"\n'
 
@@ -23,7 +23,6 @@ def test_a_byte_order_mark_and_crlf_change_nothing(tmp_path):
     [
         (GOOD.encode("utf-16"), "not UTF-8"),
         (b"[jobs.a\n", "not valid TOML.*line 1"),
-        (b"", "No job is defined"),
         (b"[job.a]\ncommand = ['x']", "only tables like"),
         (b"[jobs]\na = 1", "table of settings"),
         (b"[jobs.a]\n", "either `command"),
@@ -41,7 +40,7 @@ def test_a_byte_order_mark_and_crlf_change_nothing(tmp_path):
 def test_a_bad_file_names_the_cause(tmp_path, content, message):
     (tmp_path / "bucketlog.toml").write_bytes(content)
     with pytest.raises(InvalidInput, match=message):
-        gather_definitions(tmp_path / "bucketlog.toml", {}, must_exist=False)
+        read_config(tmp_path / "bucketlog.toml")
 
 
 def test_importing_the_package_loads_no_runner_code():

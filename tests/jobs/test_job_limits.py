@@ -5,7 +5,7 @@ from collections import Counter
 from itertools import pairwise
 
 import pytest
-from job_world import end_as_old_runner, holds_left, start_runner, until
+from job_world import apply_and_start, end_as_old_runner, holds_left, start_runner, until
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
@@ -81,7 +81,7 @@ def test_a_held_job_takes_no_slot_and_keeps_its_priority_delay_and_order(world, 
         assert deploys.order == ["z"]
         assert (await db.jobs.show("y")).reason == "It waits for its turn under the limit of 1 at once."
         assert [(queue.ready, queue.held, queue.running) for queue in await db.queues.list()] == [(0, 4, 1)]
-        assert claimable(db) == []  # so not even 0.1.0 could start one
+        assert claimable(db) == []
         later = await db.jobs.wait("later")
         assert deploys.order == ["z", "urgent", "y", "x", "later"]
         assert later.state == "done"
@@ -106,7 +106,7 @@ def test_a_limit_counts_running_jobs_binds_other_definitions_and_can_be_lifted(w
         await checkout_of(db).commit(Request(ledger.writes_of(ledger.store("from 0.1.0", unheld))))
         await asyncio.sleep(20)
         assert deploys.order == ["first"]
-        await start_runner(world, "lifted", deploys.definition(limit="none"))
+        await apply_and_start(world, "lifted", deploys.definition(limit="none"))
         await until(lambda: deploys.most["all"] == 5, seconds=10)
 
     run(scenario())
@@ -154,7 +154,7 @@ def test_a_lost_job_does_not_go_on_once_its_permit_is_anothers(world):
 def test_a_schedule_can_skip_slots_while_the_last_one_runs(world, starts, overlap, gap_s):
     async def scenario():
         definition = starts.definition(schedule="* * * * *", overlap=overlap, args={"seconds": 150})
-        runner = await start_runner(world, "r", definition, concurrency=4)
+        runner = await apply_and_start(world, "r", definition, concurrency=4)
         await until(lambda: len(starts) == 3, seconds=500)
         assert [round(b[2] - a[2], -1) for a, b in pairwise(starts)] == [gap_s] * 2
         assert [schedule.overlap for schedule in await runner.db.schedules.list()] == [overlap]

@@ -1,10 +1,15 @@
+import json
 import re
+import shlex
+import subprocess
 from itertools import pairwise
+from urllib.parse import quote, urlencode
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from bucketlog.jobs.masking import Masker, secrets_in
+from bucketlog.jobs.masking import Masker, Secrets, secrets_in
 
 
 def text(least, most):
@@ -32,3 +37,59 @@ def test_which_variables_are_secret():
     variables["SSH_KEY"] = "first line\n  second line"
     expected = {b"ghp_123456", b"42", b"first line\n  second line", b"first line", b"second line"}
     assert secrets_in(variables, ["PIN", "EMPTY", "UNSET"]) == expected
+
+
+def bash(script, locale):
+    def run(secret):
+        variables = {"S": secret, "LC_ALL": locale, "PATH": "/usr/bin:/bin"}
+        done = subprocess.run(["bash", "-c", script], env=variables, capture_output=True, text=True, check=True)
+        return done.stdout + done.stderr
+
+    return run
+
+
+PRINTERS = {
+    "json": lambda secret: json.dumps({"password": secret}),
+    "json of json": lambda secret: json.dumps({"body": json.dumps([secret], ensure_ascii=False)}),
+    "traceback": lambda secret: repr(KeyError(secret)),
+    "traceback with both quotes": lambda secret: repr(KeyError(f"'{secret}' is \"bad\"")),
+    "traceback in json": lambda secret: json.dumps(repr(KeyError(secret))),
+    "bytes": lambda secret: repr(secret.encode()),
+    "failed command": lambda secret: str(subprocess.CalledProcessError(1, shlex.join(["login", secret]))),
+    "url": lambda secret: f"{quote(secret)} {urlencode({'p': secret})}",
+    "trace": bash('set -x; : "$S" --password="$S"', "C.UTF-8"),
+    "trace without utf-8": bash('set -x; : "$S"', "C"),
+    "export": bash('declare -p S; printf %q "$S"', "C.UTF-8"),
+}
+
+
+@pytest.mark.parametrize("printer", PRINTERS)
+@pytest.mark.parametrize("middle", ["'", '"', "\\", "$", " ", "é", "/+=", "<&>", "'\"\\$é `!"])
+def test_a_secret_is_masked_however_it_is_escaped(printer, middle):
+    secret = f"hunter{middle}zebra"
+    masked = Secrets({"DB_PASSWORD": secret}, []).masked(PRINTERS[printer](secret))
+    assert "***" in masked and "hunter" not in masked and "zebra" not in masked
+
+
+@pytest.mark.parametrize(
+    ("value", "printed", "shown"),
+    [
+        ("postgres://app:hunter22@db/app", "as app with hunter22", "as app with ***"),
+        ("postgres://app:hun%40ter22@db/app", "hun@ter22 hun%40ter22", "*** ***"),
+        ("postgres://app:hun@t/er22@db/app", "hun@t/er22", "***"),
+        ("redis://:abc@cache,redis://:hunter22@b", "redis://:abc@cache abc hunter22", "redis:***cache abc ***"),
+        ("https://0123456789abcdef@host/1", "0123456789abcdef@host", "***@host"),
+        ("jdbc:mysql://db/app?user=app&password=hunter22&ssl=1", "app hunter22", "app ***"),
+        ("Server=db;Uid=someone;Pwd=hunter22;AccountKey=zebra22==", "someone hunter22 zebra22==", "someone *** ***"),
+        ("host=db password='hun ter22'", "hun ter22", "***"),
+        ('{"user": "someone", "private_key": "line one\\nline two"}', "someone\nline two", "someone\n***"),
+        ("https://example.test:8080/a/path", "https://example.test:8080/a/path", "https://example.test:8080/a/path"),
+    ],
+)
+def test_a_password_inside_any_variable_is_masked(value, printed, shown):
+    assert Secrets({"DATABASE_URL": value}, []).masked(printed) == shown
+
+
+def test_a_message_that_cuts_a_secret_short_shows_none_of_it():
+    secrets = Secrets({"API_TOKEN": "hunter2-hunter3-hunter4"}, [])
+    assert secrets.masked_in_part("The key 'a/hunter2-hunt'... is long") == "The key 'a/***'... is long"

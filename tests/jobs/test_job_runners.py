@@ -5,6 +5,8 @@ from importlib.metadata import version
 
 from job_world import start_runner, until
 
+from bucketlog.api.database import checkout_of
+from bucketlog.checkout import Polling
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog_lab.simulation.loop import run
 
@@ -81,5 +83,20 @@ def test_a_pending_job_says_why_it_waits(world, starts):
             "misspelt": "No runner that is up can start 'jbo'.",
             "next": "It waits for 'running' to end.",
         }
+
+    run(scenario())
+
+
+def test_a_roll_call_waits_for_a_fleet_that_polls_slowly(world, starts):
+    async def scenario():
+        owner = checkout_of((await world.start("owner")).db)
+        slow = Polling(budget=1, machines=20, checkouts=20, counted_at=owner.client.time())
+        await owner.update(lambda view: slow.replacing(view, ""))
+        for number in range(6):
+            await start_runner(world, f"r{number}", starts.definition())
+        await asyncio.sleep(45)
+        runners = await (await world.start("asker", follow=False)).db.runners.list()
+        assert [runner.state for runner in runners] == ["up"] * 6
+        assert max(runner.lag_s for runner in runners) > 5
 
     run(scenario())

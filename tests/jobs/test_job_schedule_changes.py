@@ -4,7 +4,7 @@ import asyncio
 import json
 
 import pytest
-from job_world import start_runner
+from job_world import apply_and_start, start_runner
 from msgspec import Raw
 from msgspec.structs import replace
 
@@ -28,7 +28,7 @@ async def actions(changing):
 
 @virtual
 async def test_a_restart_with_another_time_that_has_passed_runs_nothing(world, starts, caplog):
-    first = await start_runner(world, "a", starts.definition(schedule="1 8 * * *"))
+    first = await apply_and_start(world, "a", starts.definition(schedule="1 8 * * *"))
     await asyncio.sleep(70)
     first.crash()
     await asyncio.sleep(120)
@@ -40,7 +40,7 @@ async def test_a_restart_with_another_time_that_has_passed_runs_nothing(world, s
 
 @virtual
 async def test_two_files_with_different_times_fire_once(world, starts):
-    await start_runner(world, "a", starts.definition(schedule="1 8 * * *"))
+    await apply_and_start(world, "a", starts.definition(schedule="1 8 * * *"))
     await asyncio.sleep(5)
     await start_runner(world, "b", starts.definition(schedule="2 8 * * *"))
     await asyncio.sleep(150)
@@ -50,7 +50,7 @@ async def test_two_files_with_different_times_fire_once(world, starts):
 @pytest.mark.parametrize("stale", [{"schedule": "* * * * *", "args": "old"}, {}], ids=["old args", "no schedule"])
 @virtual
 async def test_a_runner_on_an_old_branch_submits_the_stores_slots(world, starts, caplog, stale):
-    current = await start_runner(world, "a", starts.definition(schedule="* * * * *", args={"new": 1}))
+    current = await apply_and_start(world, "a", starts.definition(schedule="* * * * *", args={"new": 1}))
     await asyncio.sleep(5)
     current.crash()
     runner = await start_runner(world, "b", starts.definition(**stale))
@@ -61,7 +61,7 @@ async def test_a_runner_on_an_old_branch_submits_the_stores_slots(world, starts,
 
 @virtual
 async def test_another_spelling_is_the_same_schedule(world, starts, caplog):
-    runner = await start_runner(world, "a", starts.definition(schedule="@daily", args={"a": 1, "b": 2}))
+    runner = await apply_and_start(world, "a", starts.definition(schedule="@daily", args={"a": 1, "b": 2}))
     await asyncio.sleep(5)
     respelled = starts.definition(schedule="0 0  0 * * *", args={"b": 2, "a": 1})
     await start_runner(world, "b", respelled)
@@ -81,7 +81,7 @@ async def test_another_spelling_is_the_same_schedule(world, starts, caplog):
 )
 @virtual
 async def test_a_change_takes_effect_from_now_with_no_restart(world, starts, change, run, next_s):
-    runner = await start_runner(world, "a", starts.definition(schedule="1 8 * * *"))
+    runner = await apply_and_start(world, "a", starts.definition(schedule="1 8 * * *"))
     await asyncio.sleep(150)
     [changed] = await runner.db.schedules.apply(starts.definition(**change))
     assert (changed.action, changed.after.next_at) == ("changed", EPOCH_S + next_s)
@@ -103,7 +103,7 @@ async def test_new_args_leave_a_missed_slot_owed(world, starts):
 @virtual
 async def test_a_pause_outlasts_restarts_and_changes_and_owes_nothing(world, starts):
     definition = starts.definition(schedule="* * * * *", missed="all")
-    runner, engineer = await start_runner(world, "a", definition), await world.start("engineer")
+    runner, engineer = await apply_and_start(world, "a", definition), await world.start("engineer")
     schedules = engineer.db.schedules
     await asyncio.sleep(70)
     assert [(await schedules.pause("job")).action for _ in range(2)] == ["paused", "unchanged"]
@@ -169,7 +169,7 @@ async def leave_as_0_1_0(world, through_s, *slots_s):
 @virtual
 async def test_an_upgrade_goes_on_from_the_mark_of_0_1_0(world, starts, settings, ran_s, run):
     await leave_as_0_1_0(world, ran_s + 1, ran_s)
-    runner = await start_runner(world, "a", starts.definition(**settings))
+    runner = await apply_and_start(world, "a", starts.definition(**settings))
     await asyncio.sleep(90)
     [schedule] = await runner.db.schedules.list()
     assert times(starts) == run
@@ -180,23 +180,33 @@ async def test_an_upgrade_goes_on_from_the_mark_of_0_1_0(world, starts, settings
 @virtual
 async def test_an_upgrade_revives_a_schedule_that_a_wrong_date_silenced(world, starts, second):
     await leave_as_0_1_0(world, 30 * 86_400 + 40, 30 * 86_400 + second)
-    await start_runner(world, "a", starts.definition(schedule="* * * * *"))
+    await apply_and_start(world, "a", starts.definition(schedule="* * * * *"))
     await asyncio.sleep(70)
     assert times(starts) == ["08:01"]
 
 
+@pytest.mark.parametrize(
+    ("mark", "state", "next_at"),
+    [
+        (b"%d.2060" % (EPOCH_S + 59), "active", EPOCH_S + 60),
+        (b"32503679999.2000", "paused", None),
+    ],
+)
 @virtual
-async def test_0_1_0_reads_the_mark_as_a_time_before_which_it_owes_nothing(world, starts):
-    db = (await world.start("engineer")).db
-
-    def next_slot_of_0_1_0(schedule):
-        mark, _ = db._checkout.view().get(keys.MARK + b"job")
-        return cron.next_slot(schedule, "UTC", json.loads(mark)) - EPOCH_S
-
-    await db.schedules.apply(starts.definition(schedule="0 12 * * *"))
-    assert next_slot_of_0_1_0("0 12 * * *") == next_slot_of_0_1_0("* * * * * *") == 4 * 3600
-    await db.schedules.pause("job")
-    assert next_slot_of_0_1_0("* * * * * *") > 900 * 365 * 86_400
+async def test_marks_of_format_1_are_read_and_then_stored_as_structs(world, starts, mark, state, next_at):
+    runner = await world.start("engineer")
+    checkout, terms = runner.db._checkout, ScheduleTerms("1 9 * * *", "Europe/Paris", "latest", Raw(b"null"))
+    record = schedules.ScheduleRecord(terms, state, int(EPOCH_S), int(EPOCH_S + 60))
+    changes = {schedules.mark_key("job"): mark, schedules.record_key("job"): ledger.encode(record)}
+    await checkout.commit(Request(ledger.writes_of(changes)))
+    assert [(each.state, each.next_at) for each in await runner.db.schedules.list()] == [(state, next_at)]
+    await start_runner(world, "a", starts.definition())
+    await asyncio.sleep(70)
+    assert times(starts) == ["08:01"] * (state == "active")
+    await runner.db.schedules.resume("job")
+    assert json.loads(checkout.view().get(schedules.mark_key("job"))[0]) == [EPOCH_S + 86_460, 3600]
+    await runner.db.schedules.pause("job")
+    assert checkout.view().get(schedules.mark_key("job"))[0] == b"null"
 
 
 @virtual

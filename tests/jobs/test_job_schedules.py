@@ -4,7 +4,7 @@ import asyncio
 from datetime import datetime
 
 import pytest
-from job_world import start_runner
+from job_world import apply_and_start, start_runner
 
 from bucketlog.jobs import cron
 from bucketlog.tuning import Tuning
@@ -22,7 +22,7 @@ def minutes(starts):
 async def test_a_fleet_with_wrong_clocks_submits_each_slot_once(world, starts):
     for n in range(6):
         world.machine(f"r{n}").clock.wall_error_s = 4000 * (n - 3)
-    runners = [await start_runner(world, f"r{n}", starts.definition(schedule="* * * * *")) for n in range(6)]
+    runners = [await apply_and_start(world, f"r{n}", starts.definition(schedule="* * * * *")) for n in range(6)]
     await asyncio.sleep(100)
     swaps = world.bucket.count("PUT", "head")
     await asyncio.sleep(60)
@@ -36,7 +36,7 @@ async def test_a_fleet_with_wrong_clocks_submits_each_slot_once(world, starts):
 
 @virtual
 async def test_slots_are_submitted_while_every_runner_is_busy(world, starts):
-    runner = await start_runner(world, "a", starts.definition(schedule="* * * * *", args={"seconds": 500}))
+    runner = await apply_and_start(world, "a", starts.definition(schedule="* * * * *", args={"seconds": 500}))
     await asyncio.sleep(190)
     assert [job.state for job in await runner.db.jobs.list()] == ["running", "pending", "pending"]
 
@@ -44,7 +44,7 @@ async def test_slots_are_submitted_while_every_runner_is_busy(world, starts):
 @pytest.mark.parametrize(("missed", "run"), [("latest", [30, 40]), ("all", [10, 20, 30, 40]), ("skip", [40])])
 @virtual
 async def test_slots_missed_in_an_outage(world, starts, missed, run):
-    await start_runner(world, "a", starts.definition(schedule="*/10 * * * *", missed=missed))
+    await apply_and_start(world, "a", starts.definition(schedule="*/10 * * * *", missed=missed))
     await asyncio.sleep(10)
     world.bucket.inject("outage")
     await asyncio.sleep(38 * 60)
@@ -57,7 +57,7 @@ async def test_slots_missed_in_an_outage(world, starts, missed, run):
 async def test_a_paused_runner_does_not_resubmit_a_pruned_slot(starts):
     with World(tuning=Tuning(job_prune_interval_s=5)) as world:
         definition = starts.definition(schedule="1 * * * *", keep_days=0)
-        sleeper = await start_runner(world, "sleeper", definition)
+        sleeper = await apply_and_start(world, "sleeper", definition)
         awake = await start_runner(world, "awake", definition)
         await asyncio.sleep(50)
         sleeper.pause()

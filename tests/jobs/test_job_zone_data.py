@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec import Raw
 
-from bucketlog.jobs import cron
+from bucketlog.jobs import cron, ledger, marks
 from bucketlog.jobs.schedules import ScheduleRecord, ScheduleTerms, Standing
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
@@ -29,7 +29,7 @@ def test_whoever_submits_each_local_slot_comes_once(schedule, zones, start):
         for local in expected:
             # A skipped time runs as its hour ends.
             assert timedelta(0) <= local_time(mark) - local <= timedelta(hours=1) * (local.day == 14)
-            slots, mark = cron.advance(schedule, choose(zones), "all", cron.decode(mark.encode()), mark.slot)
+            slots, mark = cron.advance(schedule, choose(zones), "all", marks.decode(ledger.encode(mark)), mark.slot)
             submitted += slots
         assert len(submitted) == len(expected) and submitted == sorted(set(submitted))
 

@@ -1,13 +1,15 @@
 """An outage costs only the leases whose deadlines fall within it, and their jobs' holders get time to come back."""
 
 import asyncio
+import math
 from contextlib import suppress
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
 
 from bucketlog.errors import Error
-from bucketlog.leases.acquire import claim
+from bucketlog.job_clock import Winding, on_clock
+from bucketlog.leases.acquire import acquire, claim
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -173,6 +175,27 @@ async def test_a_lock_gets_no_reprieve():
         await outage_of(world, 3 * TTL)
         await asyncio.sleep(12)
         assert await open_names(watcher) == ["job/j"]
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+@virtual
+async def test_a_lock_that_a_job_took_is_spared_for_a_while_by_watchers_and_waiters(comes_back):
+    async def take_in_job(replaces=None):
+        with on_clock(lambda _: Winding()):
+            return await claim(checkout_of(a), "lock/x", TTL, revoked=replaces)
+
+    with World() as world:
+        a, b, _ = await world.start("a"), await world.start("b"), await start_watchers(world, 1)
+        lease = await a.run(take_in_job())
+        waiting = b.spawn(acquire(checkout_of(b), "lock/x", TTL, math.inf))
+        await asyncio.sleep(20)
+        await outage_of(world, 3 * TTL)
+        await asyncio.sleep(12)
+        assert lease.is_lost and not waiting.done()
+        if comes_back:
+            await a.run(take_in_job(lease.grant))
+        await asyncio.sleep(TTL + 5 - 12)
+        assert waiting.done() != comes_back
 
 
 @virtual

@@ -136,3 +136,23 @@ async def test_a_far_holder_beside_busy_near_writers(near_writers, ttl):
             (node := await start(world, f"near{n}")).spawn(keep_writing(node))
         far = await start(world, "far", 0.3)
         await far.run(hold(far))
+
+
+@virtual
+async def test_the_waiters_of_a_machine_share_their_polls():
+    with s3_world() as world:
+        holder, turns, waiting = await start(world, "holder"), [], []
+        holder.spawn(take_turn(holder, turns, hold_s=60))
+        for number in range(20):
+            if number:
+                world.machine(f"w{number}").beside(world.machine("w0"))
+            world.machine(f"w{number}").with_cache()
+            node = await world.start(f"w{number}", follow=False)
+            waiting.append(node.spawn(take_turn(node, turns)))
+            await asyncio.sleep(1)
+        began = true_time()
+        await asyncio.sleep(30)
+        polls = [r for r in world.bucket.requests if r.time > began and r.key == "head" and r.client != "holder"]
+        assert len(polls) < 30 * 10
+        await asyncio.gather(*waiting)
+        assert turns == ["holder", *(f"w{number}" for number in range(20))]

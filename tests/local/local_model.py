@@ -66,7 +66,7 @@ class Log:
         name = f"attachments/{self.position.round}" if attached else ""
         draft.decide(self.random.randbytes(16), Verdict.COMMITTED, Note(attachment=name))
         if attached:
-            data = encode_attachment(Writes(keys, values), self.position)
+            data = encode_attachment(Writes(keys, values), self.position, paged=attached == "paged")
             self.attachments[name] = attachment_payload(START.store_id, data)
             draft.attached_changes = len(keys)
         else:

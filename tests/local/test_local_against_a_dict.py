@@ -1,3 +1,4 @@
+import os
 import random
 from contextlib import closing
 
@@ -8,10 +9,12 @@ from local_model import START, Log, Machine, empty_copy, everything, layered_cop
 
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.merge import merge, newest_by_key
+from bucketlog.local.table import Kept
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.manifest import total_digest
+from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes, record_hash
 
 
@@ -109,6 +112,18 @@ def test_unsorted_records_are_refused(tmp_path):
         write_run(scratch, iter([Changes([b"b"], [b"1"], [0]), Changes([b"a"], [b"1"], [0])]))
 
 
+@pytest.mark.parametrize(("size", "rereads"), [(10, 0), (100_000, 1)])
+def test_a_get_keeps_its_page_and_block_unless_the_value_is_large(tmp_path, monkeypatch, size, rereads):
+    log, copy, reads, pread = Log(), empty_copy(tmp_path, Machine(tail_changes=1)), [], os.pread
+    copy.append([log.commit({b"k%d" % n: b"7" * size for n in range(30)})], {}, None)
+    copy.compact()
+    tables = copy.view().tables
+    assert tables.get(b"k7")[0] == b"7" * size
+    monkeypatch.setattr(os, "pread", lambda *arguments: reads.append(arguments) or pread(*arguments))
+    assert tables.get(b"k7")[0] == b"7" * size
+    assert len(reads) == rereads
+
+
 def test_large_values_make_small_blocks_and_an_early_flush(tmp_path):
     log = Log()
     copy = empty_copy(tmp_path, Machine(block_records=64, tail_changes=10_000, tail_bytes=1 << 20))
@@ -116,7 +131,7 @@ def test_large_values_make_small_blocks_and_an_early_flush(tmp_path):
     assert copy.needs_compacting()
     copy.compact()
     view = copy.view()
-    assert view.tables.runs[0].block_for(b"k7").keys == [b"k7"]
+    assert view.tables.runs[0].block_for(b"k7", Kept()).keys == [b"k7"]
     assert everything(view) == log.rows()
 
 
@@ -169,3 +184,23 @@ def test_views_that_share_their_searches_each_show_their_own_position(tmp_path, 
             keys = chance.choices(log.keys, k=20)
             assert [view.get(key) for key in keys] == [records.get(key) for key in keys]
     assert all(isinstance(view.layers[-1].contents, Rounds) for view, _ in views)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_very_large_commit_is_read_a_page_at_a_time(tmp_path, seed, monkeypatch):
+    log, chance = Log(seed), random.Random(seed)
+    copy = layered_copy(tmp_path, log)
+    for step in range(12):
+        writes = {key: chance.choice([None, b"%d" % step]) for key in chance.sample(log.keys, chance.choice([1, 90]))}
+        copy.append([log.commit(writes, attached="paged")], log.attachments, None)
+        log.feed(copy, chance.choice([0, 3]), tidy=False)
+        start, end = sorted(chance.sample(log.keys, 2))
+        with monkeypatch.context() as patches, closing(LocalCopy(tmp_path, Machine())) as newcomer:
+            patches.setattr(Pages, "whole", None)
+            for view in copy.view(), newcomer.view():
+                assert [view.get(key) for key in log.keys] == [log.records.get(key) for key in log.keys]
+                assert everything(view) == log.rows()
+                assert list(view.scan(start, end, True)) == [row for row in log.rows()[::-1] if start <= row[0] < end]
+    copy.compact()
+    assert everything(copy.view()) == log.rows()
+    copy.check(thorough=True)

@@ -75,18 +75,12 @@ async def test_a_damaged_database_gives_a_true_prefix_or_an_error_and_is_repaire
     await store.restore(sound)
     store.advance(5)
     sound.append(store.log.frames[-5:], store.log.attachments, None)
-    sound.files.database.checkpoint()
-    sound.files.database.checkpoint()
+    assert sound.files.database.rewrite()
     sound.close()
-    for name in "state.db-wal", "state.db-shm":
-        (sound.folder / "state" / name).unlink()
-    data = (sound.folder / "state/state.db").read_bytes()
-    used = [at for at, byte in enumerate(data) if byte]
-    headers = [page + at for page in range(0, len(data), 4096) for at in range(12)]
-    reported = 0
-    for at in [*range(16, 110), *headers, *chance.sample(used, 60)]:
+    size, reported = sound.files.database.path.stat().st_size, 0
+    for at in [*range(80), *range(size - 20, size), *chance.sample(range(size), 100)]:
         folder = shutil.copytree(sound.folder, tmp_path / "damaged")
-        flip_bit(folder / "state/state.db", at * 8 + chance.randrange(8))
+        flip_bit(folder / "state/log", at * 8 + chance.randrange(8))
         reported += require_right_or_corrupt(folder, store.log)
         with closing(virtual_copy(folder)) as copy:
             try:
@@ -98,7 +92,7 @@ async def test_a_damaged_database_gives_a_true_prefix_or_an_error_and_is_repaire
             assert copy.recent_frames() == store.log.frames[-4:]
             copy.distrust()
         shutil.rmtree(folder)
-    assert reported > 40
+    assert reported > 150
 
 
 @pytest.mark.parametrize("contents", [b"", b"not a database" * 500])
@@ -108,8 +102,7 @@ async def test_a_process_follows_a_database_that_another_has_replaced(tmp_path, 
     bystander, repairer = virtual_copy(tmp_path / "copy"), virtual_copy(tmp_path / "copy")
     await store.restore(bystander)
     bystander.view()
-    for name in "state.db", "state.db-wal":
-        (tmp_path / "copy/state" / name).write_bytes(contents)
+    bystander.files.database.path.write_bytes(contents)
     with pytest.raises(Corrupt):
         repairer.status()
     assert repairer.has_files()
@@ -164,7 +157,7 @@ def test_a_manifest_with_parts_out_of_order_or_wrong_pointers_is_corrupt(tmp_pat
 async def test_a_log_file_cut_short_under_a_running_process_is_repaired(tmp_path):
     store, running = Published(tmp_path / "source"), virtual_copy(tmp_path / "copy")
     await store.restore(running)
-    (running.folder / "state/state.db-wal").write_bytes(b"")
+    running.files.database.path.write_bytes(b"")
     copy = virtual_copy(running.folder)
     with pytest.raises(Corrupt):
         copy.view()
@@ -177,6 +170,6 @@ async def test_a_database_damaged_before_the_first_restore_ends_is_replaced(tmp_
     store, copy = Published(tmp_path / "source"), virtual_copy(tmp_path / "copy")
     copy.files.database.create()
     path = copy.files.database.path
-    path.write_bytes(path.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+    path.write_bytes(path.read_bytes().replace(b"never restored", b"ever restored!"))
     await store.restore(copy)
     assert everything(copy.view()) == store.log.rows()

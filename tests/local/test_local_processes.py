@@ -4,7 +4,6 @@ import os
 import random
 import resource
 import signal
-import sqlite3
 import subprocess
 import sys
 import threading
@@ -17,8 +16,9 @@ import pytest
 from local_model import Log, Machine, empty_copy, everything, layered_copy
 
 from bucketlog.errors import DiskError
-from bucketlog.local.copy import LocalCopy
+from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.local.disk import try_lock
+from bucketlog.local.machine_cache import machine_cache
 from bucketlog.local.workers import Stopped
 from bucketlog.protocol.records import digest_bytes, record_hash
 
@@ -77,15 +77,18 @@ def test_a_stopped_process_never_blocks_a_read(tmp_path):
             last = view.position.round
 
 
-def test_a_held_write_lock_is_an_error_not_a_wait(tmp_path):
-    log = Log()
-    copy = layered_copy(tmp_path, log)
-    rows = log.rows()
-    with closing(sqlite3.connect(copy.files.database.path)) as stopped:
-        stopped.execute("BEGIN IMMEDIATE")
-        with pytest.raises(DiskError, match="locked"):
-            copy.append([log.random_commit()], log.attachments, None)
-        assert everything(copy.view()) == rows
+def test_a_stopped_process_never_blocks_a_write(tmp_path):
+    copy, log, chance = empty_copy(tmp_path), Log(), random.Random(0)
+    with follower(tmp_path) as process:
+        for _ in range(300):
+            time.sleep(chance.uniform(0, 0.003))
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+            before = copy.status().position.round
+            step(copy, log)
+            assert copy.status().position.round == before + 1
+            process.send_signal(signal.SIGCONT)
+    copy.check(thorough=True)
 
 
 def test_a_stopped_tidier_only_delays_tidying(tmp_path):
@@ -95,6 +98,22 @@ def test_a_stopped_tidier_only_delays_tidying(tmp_path):
         assert copy.frames_after(log.position.round - 60) is None
         assert len(copy.view().tables.runs) < 33
     assert everything(copy.view()) == log.rows()
+
+
+@pytest.mark.parametrize("is_asked_for", [False, True])
+def test_a_stopped_tidier_only_delays_a_purge(tmp_path, is_asked_for):
+    log, env = Log(), Machine(cache=tmp_path / "cache")
+    log.feed(copy := empty_copy(tmp_path / "copy", env), 5)
+    copy.confirm(Confirmation(log.position, "etag", 1.0, history_round=5))
+    with closing(try_lock(copy.folder / "tidy.lock", create=True)), closing(machine_cache(env, tmp_path).claim("fold")):
+        copy.compact()
+        assert copy.files.state().purged_round == 0
+        if is_asked_for:
+            copy.purge()
+        else:
+            env.now = lambda now=env.now: now() + 601
+            copy.compact()
+    assert copy.files.state().purged_round == 5
 
 
 def test_threads_and_processes_append_tidy_and_read_at_once(tmp_path):
@@ -123,6 +142,33 @@ def test_a_stopped_fold_leaves_nothing(tmp_path, worker_records):
         copy.folded_parts(copy.view(), stop=stop)
     copy.sweep()
     assert len(list(tmp_path.glob("shelves/*"))) == 2
+
+
+def test_a_worker_compacts_a_copy_that_goes_on_being_used(tmp_path):
+    log, copy = Log(), empty_copy(tmp_path)
+    log.feed(copy, 200, tidy=False)
+    copy._compactor.move_down = None  # so only another process can do it
+    with ThreadPoolExecutor() as threads:
+        compacting = threads.submit(copy.compact, aside_from=1)
+        while not compacting.done():
+            log.feed(copy, 1, tidy=False)
+            assert everything(copy.view()) == log.rows()
+            time.sleep(0.02)
+        compacting.result()
+    assert copy.files.state().base.round > 150
+    copy.check(thorough=True)
+
+
+def test_a_backlog_is_not_indexed_again_after_each_run_that_is_made_of_it(tmp_path):
+    log, copy = Log(), empty_copy(tmp_path)
+    log.feed(copy, 200, tidy=False)
+    assert everything(copy.view()) == log.rows()
+    layers, earlier = copy.view().layers, copy.files.state()
+    copy._compactor._flush(earlier)
+    assert copy.view().layers == layers and copy.view().tables.runs
+    assert everything(copy.view()) == log.rows()
+    copy.compact()
+    assert copy.view().layers != layers and everything(copy.view()) == log.rows()
 
 
 def test_a_write_that_the_system_refuses_is_a_disk_error(tmp_path):

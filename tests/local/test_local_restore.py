@@ -5,9 +5,8 @@ import pytest
 from local_model import START, Published, everything, flip_bit, virtual_copy
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Missing
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt, DiskError, NotRestored
+from bucketlog.errors import Corrupt, DiskError, NotRestored, Unavailable
 from bucketlog.local.copy import CopyStatus
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.frames import Draft, Note, Verdict
@@ -53,15 +52,18 @@ async def test_bad_replies_cost_only_time(store, copy):
     require_current(copy, store)
 
 
-@pytest.mark.parametrize("ending", ["missing", "killed", "cancelled"])
+@pytest.mark.parametrize("ending", ["missing", "a false 404", "killed", "cancelled"])
 @virtual
 async def test_an_unfinished_restore_shows_nothing_and_keeps_its_parts(store, copy, ending):
     stuck = store.manifest.parts[2].key
-    store.bucket.inject("missing" if ending == "missing" else "hang", "GET", stuck, client="first")
-    process = Process("first")
-    task = process.spawn(store.restore(copy, client="first"))
+    process, head = Process("first"), store.head()
     if ending == "missing":
-        with pytest.raises(Missing):
+        store.bucket.delete(stuck)
+    else:
+        store.bucket.inject("missing" if "404" in ending else "hang", "GET", stuck, client="first")
+    task = process.spawn(store.restore(copy, head, client="first"))
+    if ending in ("missing", "a false 404"):
+        with pytest.raises(Unavailable, match=f"{stuck} .404"):
             await task
     else:
         await asyncio.sleep(1)
@@ -233,4 +235,4 @@ def test_the_cache_can_be_moved_or_turned_off(monkeypatch, tmp_path):
 async def test_a_slow_download_is_waited_for_while_its_process_is_alive(store, copy):
     store.bucket.inject("drip_body", "GET", "parts/", seconds=12)
     await asyncio.gather(store.restore(copy), store.restore(virtual_copy(copy.folder)))
-    assert store.downloads() == len(store.manifest.parts)
+    assert store.downloads() == len(store.manifest.parts) + 2  # brief tries at being quicker, for one part

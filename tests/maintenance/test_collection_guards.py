@@ -116,3 +116,11 @@ def test_the_floor_follows_the_last_collection_and_with_no_history_the_newest_ro
     head, tuning = head_with(collected=replace(START, round=40, time=1.0)), Tuning()
     assert plan_floor(head, 2 * tuning.collect_grace_s, 86400.0, tuning).floor == 40
     assert plan_floor(head, 0.0, 0.0, tuning).floor == 100
+
+
+@virtual
+async def test_a_history_given_in_whole_seconds_leaves_a_head_that_is_stored_as_it_is_read():
+    with World() as world:
+        await (await world.start("a")).db.gc(keep_history=30 * 86400, remember=True)
+        assert head_of(world).index.history_s == 30 * 86400
+        assert head_of(world).encode() == world.bucket.read(names.HEAD)

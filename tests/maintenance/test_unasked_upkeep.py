@@ -1,6 +1,7 @@
 """Merging, snapshots, collection and the census, as open databases do them."""
 
 import asyncio
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -8,13 +9,16 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, joined_records, records, until
 
 from bucketlog import InvalidInput
-from bucketlog.maintenance.census import pace_for
+from bucketlog.checkout import Polling
+from bucketlog.maintenance.census import counted
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import unwanted_snapshots
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import genesis
+from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
@@ -33,7 +37,8 @@ def grants_made(log):
 
 
 @virtual
-async def test_bucket_head_and_disk_stay_bounded_under_endless_writes():
+async def test_bucket_head_and_disk_stay_bounded_under_endless_writes(monkeypatch):
+    monkeypatch.setattr("bucketlog.replica.trail.MOST_RECEIPT_BYTES", 10_000)  # to scale, or they grow all along
     with World(tuning=UNASKED) as world:
         a, b = await world.start("a"), await world.start("b")
         await a.db.gc(keep_history=30, remember=True)
@@ -43,7 +48,10 @@ async def test_bucket_head_and_disk_stay_bounded_under_endless_writes():
             await asyncio.sleep(0.2)
             if n % 20 == 0:
                 shelves = sum(path.stat().st_size for path in b.machine.path.glob(".bucketlog/shelves/*/*"))
-                sizes.append((bucket_bytes(world), len(world.bucket.objects), len(world.bucket.read("head")), shelves))
+                index_bytes = len(pack(head_of(world).index))
+                sizes.append((bucket_bytes(world), len(world.bucket.objects), index_bytes, shelves))
+                # It keeps up to ten times the least while a combiner stands, as one does now and then for upkeep.
+                assert len(world.bucket.read("head")) - index_bytes < 10 * UNASKED.inline_min_bytes + 500
         for column in zip(*sizes, strict=True):
             assert max(column[80:]) < 1.5 * max(column[20:50])
         assert head_of(world).index.snapshots[0].commit > 2000
@@ -84,15 +92,14 @@ async def test_scripts_that_end_in_the_middle_of_every_snapshot_still_get_one(se
 
 @virtual
 async def test_a_crowd_of_followers_neither_races_nor_polls_for_upkeep():
-    with World(tuning=replace(UNASKED, upkeep_stagger_s=20, snapshot_every_s=1000, collect_every_s=1000)) as world:
+    tuning = replace(UNASKED, upkeep_stagger_s=20, snapshot_every_s=1000, collect_every_s=1000, census_period_s=1e6)
+    with World(tuning=tuning) as world:
         writer = await world.start("writer", follow=False)
         nodes = [await world.start(f"f{n}") for n in range(30)]
         await asyncio.sleep(30)
         quiet = len(world.bucket.requests)
         await asyncio.sleep(200)
-        assert {request[2:4] for request in world.bucket.requests[quiet:] if "census" not in request[3]} == {
-            ("GET", "head")
-        }
+        assert {request[2:4] for request in world.bucket.requests[quiet:]} == {("GET", "head")}
         await fill(writer.db, 120)
         await until(lambda: len(head_of(world).index.snapshots) == 2)
         await asyncio.sleep(60)
@@ -221,32 +228,52 @@ def test_merging_keeps_every_catch_up_short(round_bytes):
     assert uploaded < 10 * sum(segment.size for segment in index.segments)
 
 
-@pytest.mark.parametrize("awake, least_s, most_s", [(3, 1, 1), (2000, 1, 1), (4400, 1.5, 2.6), (10_000, 3.6, 5.6)])
-def test_the_pace_follows_the_size_of_the_fleet(awake, least_s, most_s):
-    random, weight = Random(awake), 16 * max(1, round(awake / 2200))
-    for _ in range(100):
-        drawn = [period for period in (0, 60) for _ in range(awake) if random.random() < 1 / weight]
-        keys = [f"census/{1001 + period + random.randrange(60):012}-{weight}-{0:016}" for period in drawn]
-        assert least_s <= pace_for([*keys, "census/stray"], 1120, Tuning()) <= most_s
+@pytest.mark.parametrize(("awake", "pace_ms"), [(3, 0), (2000, 1067), (4400, 2347), (10_000, 5333)])
+def test_the_pace_follows_the_size_of_the_fleet(awake, pace_ms):
+    keys = [f"census/{1121 + n % 600:012}-100-0001{n:012x}" for n in range(awake)]
+    keys += [f"census/{1720:012}-100-0001{n:012x}" for n in range(0, awake, 2)]  # renewals
+    expired, misdated = (f"census/{time:012}-100000-0001{'f' * 12}" for time in (1120, 9000))
+    assert counted(Polling(), [*keys, expired, misdated, "census/stray"], 1120, Tuning()).pace_ms(Tuning()) == pace_ms
 
 
 @virtual
 async def test_the_fleet_slows_its_polls_when_large_and_speeds_up_when_it_shrinks():
-    budgets = dict.fromkeys(["fleet_polls_per_s", "least_polls_per_s", "most_polls_per_s"], 8)
-    with World(tuning=replace(UNASKED, census_one_in=1, census_period_s=20, **budgets)) as world:
+    budgets = dict.fromkeys(["least_polls_per_s", "most_polls_per_s"], 8)
+    with World(tuning=replace(UNASKED, census_period_s=20, **budgets)) as world:
         nodes = [await world.start(f"f{n}") for n in range(32)]
         feeds = [node.spawn(anext(node.db.watch())) for node in nodes]
         await asyncio.sleep(120)
-        polls = world.bucket.count("GET", "head")
-        await asyncio.sleep(200)
+        polls, paces = world.bucket.count("GET", "head"), set()
+        for _ in range(200):
+            await asyncio.sleep(1)
+            paces.add(head_of(world).pace_ms)
+        assert paces == {4000}  # renewals do not make it waver
         assert world.bucket.count("GET", "head") - polls < 200 * 8 * 1.25
         for feed, node in zip(feeds[1:], nodes[1:], strict=True):
             feed.cancel()
             await node.db.close()
-        await until(lambda: head_of(world).index.poll_s == 1, limit_s=150)
+        await until(lambda: head_of(world).pace_ms == 0, limit_s=150)
         assert len(world.bucket.keys("census/")) < 40
-        await asyncio.sleep(150)  # `poll_s` is only for release 0.1.0: the follower itself must speed up too
+        await asyncio.sleep(5)
         polls = world.bucket.count("GET", "head")
         await asyncio.sleep(30)
         assert world.bucket.count("GET", "head") - polls > 30 / 0.3 * 0.9
         feeds[0].cancel()
+
+
+@virtual
+async def test_collecting_a_bursts_posts_leaves_the_buckets_writes_to_commits():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await fill(a.db, 60)
+        await a.db.snapshot()
+        random = Random(0)
+        for _ in range(6000):
+            world.bucket.write(names.new_post(1, new_id(0, 512, random), 4, random), b"x")
+        collecting, left = asyncio.create_task(a.db.gc(keep_history=0)), []
+        while not collecting.done():
+            left.append(len(world.bucket.keys(names.INBOX)))
+            await asyncio.sleep(1)
+        left.append(len(world.bucket.keys(names.INBOX)))
+        assert left[-1] < 10
+        assert max(before - after for before, after in pairwise(left)) <= 1250

@@ -47,8 +47,10 @@ class Audit:
         self.writes = {call["id"]: call for call in calls if call["op"] in WRITES}
         self.log, self.landed, self.changes, self.versions = {}, {}, {}, collections.defaultdict(list)
         self.sums = []  # at each commit
-        for check in (self.order, self.replay, self.endings, self.freshness, self.watches, self.leases, self.ledger):
+        for check in (self.order, self.replay, self.endings, self.freshness, self.checkouts, self.watches):
             check()
+        self.leases()
+        self.ledger()
 
     def require(self, holds, rule, *evidence):
         if not holds:
@@ -148,19 +150,36 @@ class Audit:
                 if read["staleness"] is not None or read["role"] != "command":
                     self.require(number >= own.by(called), "own write not read", read)
                 self.require(number >= seen.by(called), "went backwards", read)
+        landings = sorted((self.writes[id]["called"], number) for id, number in self.landed.items())
         for write in self.by_op["write"]:
             if write.get("error") == "Conflict":
-                self.require(self.could_conflict(write, anyone.by(write["called"])), "groundless conflict", write)
+                later = landings[bisect.bisect(landings, (write["ended"],)) :]
+                span = anyone.by(write["called"]), later[0][1] if later else len(self.sums)
+                self.require(self.could_conflict(write, *span), "groundless conflict", write)
 
-    def could_conflict(self, write, since):
-        if not all(is_in_bounds(write["txn"], before) for before in self.sums[since:]):
+    def checkouts(self):
+        """What holds across all the handles and processes of one checkout."""
+        for calls in grouped([call for call in self.calls if "path" in call], lambda call: call["path"]).values():
+            writes = [call for call in calls if call["op"] == "write"]
+            saved = Newest(writes)
+            ended = [it for it in writes if "ended" in it and it["id"] in self.landed]
+            earlier = Newest({"ended": it["ended"], "answer": {"commit": self.landed[it["id"]]}} for it in ended)
+            for call in calls:
+                if call["op"] in ("get", "scan") and "answer" in call:
+                    self.require(commit_of(call) >= saved.by(call["called"]), "checkout's write not read", call)
+                elif call["op"] == "write" and call["id"] in self.landed:
+                    self.require(self.landed[call["id"]] > earlier.by(call["called"]), "checkout's order", call)
+
+    def could_conflict(self, write, since, until):
+        """Its cause must come before `until`, the commit of a write that was called after it had been refused."""
+        if not all(is_in_bounds(write["txn"], before) for before in self.sums[since:until]):
             return True
         for key, version in write["txn"].get("expect", {}).items():
             history = [(0, 0), *self.versions[key]]
             start = bisect.bisect_right(history, (since, float("inf"))) - 1
-            if any(held != version for _, held in history[start:]):
+            if any(held != version and number < until for number, held in history[start:]):
                 return True
-        return any(changes is None and number > since for number, changes in self.changes.items())
+        return any(changes is None and since < number < until for number, changes in self.changes.items())
 
     def watches(self):
         for call in self.answered("watch"):
@@ -187,6 +206,11 @@ class Audit:
                         self.require(call["called"] < began, "two holders at once", call, began)
                     elif call["id"] in self.landed:
                         self.require(generation < self.landed[call["id"]] < successor, "zombie write", call, successor)
+        numbers = {message: number for number, (_, message, _, _) in self.log.items()}
+        breaks = {tuple(it["answer"]["broke"]): numbers.get(it["id"]) for it in self.answered("break") if it["answer"]}
+        for id, number in self.landed.items():
+            broken_at = breaks.get(tuple(self.writes[id].get("fence", ()))) or float("inf")
+            self.require(number < broken_at, "write under a broken lease", self.writes[id])
 
     def ledger(self):
         starts = grouped(self.by_op["start"], lambda call: call["job"])

@@ -4,21 +4,26 @@ import contextlib
 import json
 import os
 import random
+import re
 import sys
 import threading
 import time
 import traceback
 import uuid
 from pathlib import Path
+from zlib import crc32
 
 from promise_check.drivers import TIMEOUT_S, Async, Blocking, Command, CommandError, place, shown
 
 import bucketlog
 
 PADDING = "".join(random.Random(0).choices("abcdefghij", k=30_000))
+LONG_TEXT = re.compile(r'(?<=")[0-9a-j]{500,}')  # recorded as its checksum
 
 
 class Client:
+    job_share = 0.04  # of writes
+
     def __init__(self, folder, path, **about):
         self.folder, self.path, self.name = Path(folder), path, uuid.uuid4().hex[:10]
         self.about = {"client": self.name, "path": str(path), **about}
@@ -27,7 +32,7 @@ class Client:
         self.versions, self.doubts, self.latest = {}, [], 0
 
     def note(self, **event):
-        os.write(self.file, (json.dumps(event).replace(PADDING, "...") + "\n").encode())
+        os.write(self.file, (LONG_TEXT.sub(lambda it: f"{crc32(it[0].encode()):x}", json.dumps(event)) + "\n").encode())
 
     @contextlib.contextmanager
     def calling(self, op, id=None, **sent):
@@ -65,7 +70,7 @@ class Client:
             txn["patch"] = {"last/patched": {self.random.choice("abc"): self.random.choice([None, id])}}
         if draw() < 0.05:
             txn["delete_prefix"] = [self.random.choice(["last/1", "last/p"])]
-        if draw() < 0.04:
+        if draw() < self.job_share:
             txn["submit"] = [{"name": self.random.choice(["inline", "child", "once"]), "id": id}]
         if draw() < 0.01:
             txn["put"]["bulk/0"] = [PADDING] * 10

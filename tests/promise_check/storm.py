@@ -54,7 +54,7 @@ SITES = ["north", "south", "east"]
 class Member:
     def __init__(self, storm, number):
         self.storm, self.number = storm, number
-        self.role = ROLES[number % len(ROLES)] if number % len(ROLES) or not number else "command"
+        self.role, self.site = storm.cast(number)
         self.path = storm.folder / ("small" if number == 5 else "") / f"member-{number}"
         self.staleness = 0 if self.role == "upkeep" else storm.random.choice([0, 0, 1, None])
         self.is_harmed, self.wakes_at, self.backup = False, None, None
@@ -69,8 +69,8 @@ class Member:
             argv = ["sh", "-c", script, COMMAND, world.url, TTL_S, "--set-aside" * self.is_harmed]
         else:
             settings = json.dumps([str(self.path), world.url, self.role, self.staleness, self.is_harmed])
-            argv = [sys.executable, "-m", "promise_check.client", "member", folder, settings]
-        environ = {"AWS_ACCESS_KEY_ID": SITES[self.number % 3]} if world.store else {}
+            argv = [sys.executable, "-m", self.storm.client_module, "member", folder, settings]
+        environ = {"AWS_ACCESS_KEY_ID": self.site} if world.store else {}
         if self.number % 2:
             environ["BUCKETLOG_CACHE"] = str(folder / "cache")
         with open(folder / f"member-{self.number}.log", "a") as log:
@@ -114,12 +114,18 @@ def damage(file, draw):
 
 
 class Storm:
+    client_module = "promise_check.client"
+
     def __init__(self, world, seed):
         self.world, self.folder, self.random = world, world.folder, random.Random(seed)
         self.done, self.faults, self.kinds, self.members = collections.Counter(), [], [], []
         world.environ["PYTHONPATH"] = str(Path(__file__).parents[1])
         (self.folder / "events").mkdir()
         (self.folder / "archived").write_text("0")
+
+    def cast(self, number):
+        """A member's role, and the access key by which faults single it out."""
+        return ROLES[number % len(ROLES)] if number % len(ROLES) or not number else "command", SITES[number % 3]
 
     def define_jobs(self, path):
         command = json.dumps([sys.executable, "-m", "promise_check.client", "job", str(self.folder)])

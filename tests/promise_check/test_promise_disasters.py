@@ -187,7 +187,7 @@ def test_a_damaged_bucket_is_repaired_as_the_manual_says(world):
     world.run("b", "--timeout", 3, "join", world.url, code=(1, 7))
     world.run("b", "scan", code=9)
     world.run("old", "--timeout", 3, "scan", code=(1, 7))
-    for words in ["snapshot --full", "gc --keep-history 0", "verify --bucket"]:
+    for words in ["snapshot --full", "gc --keep-history 0 --yes", "verify --bucket"]:
         world.run("a", *words.split())
     world.run("b", "join", world.url)
     assert world.run("b", "export").stdout == world.run("old", "export").stdout == lines_of(15_000)

@@ -268,6 +268,7 @@ def test_each_scheduled_slot_runs_once(world):
         config = f'[jobs.tick]\ncommand = {command}\nschedule = "* * * * * *"\nmissed = "all"\n'
         (world.folder / name / "bucketlog.toml").write_text(config)
         runners.append(world.start_command(name, "work"))
+    world.run("a", "apply")
     slots = world.folder / "slots"
     until(lambda: slots.exists() and len(slots.read_text().split()) >= 6)
     for runner in runners:

@@ -7,6 +7,7 @@ import random
 
 import pytest
 from promise_check.audit import Audit
+from promise_check.crowd import STRIKES, Crowd
 from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, World
 
@@ -15,13 +16,13 @@ from bucketlog_lab.store import LocalStore
 MEMBERS, SECONDS = (24, int(os.environ.get("PROMISE_CHECK_SECONDS", 90))) if IS_LARGE else (6, 7)
 
 
-def weather(world, monkeypatch, seconds):
+def weather(world, monkeypatch, seconds, kind=Storm, members=MEMBERS):
     seed = random.randrange(10**6) if IS_LARGE else 1
-    storm = Storm(world, seed)
+    storm = kind(world, seed)
     for name, value in world.environ.items():
         monkeypatch.setenv(name, value)
     try:
-        calls, jobs, stuck = storm.run(MEMBERS, seconds)
+        calls, jobs, stuck = storm.run(members, seconds)
     finally:
         world.close()
     audit = Audit(calls, jobs)
@@ -34,7 +35,7 @@ def weather(world, monkeypatch, seconds):
     for rule, evidence in dict(audit.broken).items():
         print("BROKEN", sum(rule == other for other, _ in audit.broken), rule, evidence)
     assert (sorted(dict(audit.broken)), stuck) == ([], [])
-    assert endings["write ok"] >= MEMBERS / 2
+    assert endings["write ok"] >= members / 2
     return calls, jobs
 
 
@@ -85,3 +86,18 @@ def test_promises_hold_while_the_store_and_checkouts_fail(tmp_path, monkeypatch)
 @pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
 def test_promises_hold_on_minio_while_checkouts_fail(tmp_path, monkeypatch, minio):
     weather(World(tmp_path, minio.url("storm"), minio.environ()), monkeypatch, SECONDS / 2)
+
+
+@pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
+def test_promises_hold_in_a_crowd_whose_combiner_keeps_failing(tmp_path, monkeypatch):
+    with LocalStore(tmp_path / "bucket", profile="s3", workers=2) as store:
+        world = World(tmp_path, store.url("crowd"), store.environ(), store)
+        calls, _ = weather(world, monkeypatch, SECONDS, Crowd, members=72)
+        assert any(len(key) > 200 for key in store.list(f"{world.url}/inbox/")), "no post was sealed into its name"
+    # Nothing here garbles a reply or a disk, so a digest that does not fit would mean a wrongly built round.
+    assert [call["text"] for call in calls if call.get("error") == "Corrupt"] == []
+    assert {call["kind"] for call in calls if call["op"] == "strike"} == set(STRIKES)
+    sizes = [call for call in calls if call["op"] == "crowd"]
+    assert any(size["writers"] >= 60 for size in sizes)
+    collected = [call for call in calls if call["op"] == "gc" and call.get("answer", {}).get("objects")]
+    assert any(gc["called"] < it["called"] < gc["ended"] for gc in collected for it in sizes if it["writers"] >= 40)

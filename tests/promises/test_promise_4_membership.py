@@ -22,8 +22,7 @@ async def store_with_commits(world, count):
 
 
 def records_on_disk(path):
-    """SQLite's journal files come and go when a database is merely read."""
-    files = (file for file in path.rglob("*") if file.is_file() and not file.name.endswith(("-shm", "-wal")))
+    files = (file for file in path.rglob("*") if file.is_file())
     return {file.relative_to(path): file.read_bytes() for file in files}
 
 

@@ -31,13 +31,13 @@ async def values_of(node, key):
     return [commit.changes[0].value async for commit in node.db.log(key=key, oldest_first=True)]
 
 
-@pytest.mark.parametrize("ending", ["cancelled", "unknown", "its process closed"])
+@pytest.mark.parametrize("ending", ["cancelled", "unknown", "its process closed", "its process was killed"])
 @virtual
 async def test_an_abandoned_write_never_lands_after_its_callers_next(ending):
     with World(bucket=VirtualBucket(0, profile="s3")) as world:
         a = await under_a_combiner(world)
         held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)  # its post and its ring
-        old = asyncio.create_task(a.db.put("k", "old"))
+        old = a.spawn(a.db.put("k", "old"))
         await held.reached(2)
         if ending == "cancelled":
             old.cancel()
@@ -46,14 +46,34 @@ async def test_an_abandoned_write_never_lands_after_its_callers_next(ending):
             await asyncio.wait([old])
             world.bucket.heal(failing)
         else:
-            await a.db.close()
+            a.crash() if "killed" in ending else await a.db.close()
             a = await world.start("a")
-        await asyncio.wait([old])
-        assert old.cancelled() or isinstance(old.exception(), OutcomeUnknown)
+        if "killed" not in ending:
+            await asyncio.wait([old])
+            assert old.cancelled() or isinstance(old.exception(), OutcomeUnknown)
         await a.db.put("k", "new")
         held.release()
         await asyncio.sleep(5)
         assert await values_of(a, "k") == ["new"]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@virtual
+async def test_another_process_of_the_checkout_settles_writes_under_way_only_once_theirs_is_dead(is_killed):
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        a = await under_a_combiner(world)
+        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a")
+        for n in range(5):
+            a.spawn(a.db.put(f"k/{n}", n))
+        await held.reached(2)
+        a.crash() if is_killed else a.pause()
+        next = await world.start("a")
+        await next.db.put("other", 1)
+        held.release()
+        await asyncio.sleep(5)
+        assert len([record async for record in next.db.scan("k/")]) == (0 if is_killed else 5)
+        await next.db.close()
+        assert len(list((a.machine.path / ".bucketlog" / "sending").iterdir())) == (0 if is_killed else 1)
 
 
 @virtual
@@ -120,8 +140,9 @@ async def test_a_cancelled_transaction_does_not_name_its_queue_ticket():
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1):
                 await a.db.transact(collide)
-        [ticket] = [commit async for commit in a.db.log(system=True) if commit.system_changes]
-        assert ticket.system_changes[0].key.startswith("turns/")
+        [[removal], [ticket]] = [it.system_changes async for it in a.db.log(system=True) if it.system_changes]
+        assert ticket.key == removal.key and ticket.key.startswith("turns/")
+        assert removal.deleted and not ticket.deleted
         assert aio.write_ids(timed_out.value) == []
 
 

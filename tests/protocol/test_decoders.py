@@ -23,7 +23,7 @@ from bucketlog.protocol.frames import (
     decode_frame,
     encode_attachment,
 )
-from bucketlog.protocol.head import CombinerInfo, HeadBytes, first_head
+from bucketlog.protocol.head import CombinerInfo, HeadBytes, Tail, first_head
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Post, Proposal, Request, decode_post, new_id
@@ -42,19 +42,23 @@ def head_with(rounds):
         draft.decide(new_id(number, 9, random), Verdict.CONFLICT, Note(key=b"k"))
         draft.decide(new_id(number, 9, random), Verdict.COMMITTED, Note("ann", "hello"))
         draft.changes.extend([b"a", b"b"], [b"1", None], [draft.commit] * 2)
-        head = head.then(draft.frame(head.position, 101.0), head.index, CombinerInfo(b"c", 3), Tuning())
+        head = head.then(draft.frame(head.position, 101.0), head.index, CombinerInfo(b"c", 2, 3), Tuning())
     return head
 
 
 HEAD = head_with(3)
 SEGMENT_REF, SEGMENT = encode_segment("key", STORE, HEAD.frames)
 WRITES = Writes([b"a", b"b"], [b"1", None])
-POST = Post(b"w", 1.0, [Proposal(bytes(16), 0, START.chain, "ann", Request(WRITES))])
+POST = Post(b"w", 1.0, [Proposal(bytes(16), 0, START.chain, "ann", Request(WRITES), b"w")])
 
 FORMATS = {
     "head": (HEAD.encode(), lambda data: HeadBytes(data).whole()),
     "frame": (HEAD.frames[0].data, decode_frame),
     "segment": (SEGMENT, partial(decode_segment, SEGMENT_REF, STORE)),
+    "paged attachment": (
+        encode_attachment(WRITES, START, paged=True),
+        lambda data: attachment_writes(attachment_payload(STORE, data)),
+    ),
     "attachment": (encode_attachment(WRITES, START), lambda data: attachment_writes(attachment_payload(STORE, data))),
     "post": (POST.encode(START), partial(decode_post, STORE)),
     "manifest": (Manifest(START, []).encode(), partial(decode_manifest, STORE)),
@@ -120,21 +124,24 @@ def test_a_malformed_frame_with_a_good_checksum_raises_only_corrupt(at, flip):
         assert len(frame.changes({}).keys) == 2
 
 
-def test_any_leading_range_of_head_gives_only_its_newest_frames():
+def test_any_trailing_range_of_head_gives_all_that_is_lacking_or_nothing():
     data = HEAD.encode()
-    seen = set()
-    for length in range(HeadBytes(data).frames_at, len(data)):
-        frames = HeadBytes(data[:length]).newest_frames(0)
-        assert frames == HEAD.frames[3 - len(frames) :]
-        seen.add(len(frames))
-    assert seen == {0, 1, 2, 3}
+    for count, held in enumerate([START, *(frame.position(STORE) for frame in HEAD.frames)]):
+        lacking = HEAD.frames[count:]
+        least = sum(frame.size for frame in lacking) + len(HEAD.header().trailer())
+        for length in range(len(HEAD.header().trailer()), len(data) + 1):
+            found = Tail(data[-length:], len(data)).after(held)
+            assert found == ((HEAD.header(), lacking) if length >= least else None)
 
 
-def test_frames_of_two_heads_cannot_be_mixed():
-    newer = head_with(4).encode()
-    at = HeadBytes(newer).frames_at
+def test_pieces_of_two_heads_cannot_be_mixed():
+    older, newer = HEAD.encode(), head_with(4).encode()
+    frames_at, trailer_bytes = older.index(HEAD.frames[0].data), len(HEAD.header().trailer())
+    for mixed in newer[:frames_at] + older[frames_at:], older[:-trailer_bytes] + newer[-trailer_bytes:]:
+        with pytest.raises(Corrupt):
+            HeadBytes(mixed).whole()
     with pytest.raises(Corrupt):
-        HeadBytes(newer[:at] + HEAD.encode()[HeadBytes(HEAD.encode()).frames_at :]).newest_frames(0)
+        Tail(older[:-trailer_bytes] + newer[-trailer_bytes:], len(older)).after(START)
 
 
 def test_a_compression_bomb_is_refused_unexpanded():
@@ -151,7 +158,7 @@ def test_an_object_of_another_store_is_refused():
 
 def test_a_later_format_asks_for_an_upgrade(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(encoding, "FORMAT_VERSION", 2)
+        patch.setattr(encoding, "FORMAT_VERSION", encoding.FORMAT_VERSION + 1)
         data = HEAD.encode()
     with pytest.raises(Error, match="Upgrade"):
         HeadBytes(data)

@@ -1,6 +1,7 @@
 """Changes that are judged at their place in the order, and the judging ahead of large requests."""
 
 import json
+import math
 from decimal import Decimal
 
 import msgspec
@@ -9,19 +10,20 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from bucketlog.protocol.budget import Budget, Cost
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.json_text import merge_patch
-from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.judge import Judge, RecentRounds, derive
 from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import Proposal, RangeCheck, Writes
-from bucketlog.protocol.records import MAX_VALUE_BYTES, digest_bytes, record_hash
+from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
+from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes, digest_bytes, record_hash
 
 START = genesis(bytes(16), bytes(8), 0.0)
 INDEX = first_head(START).index
-ATTACHMENT = "lineages/00/attachments/000000000000000-00"
+ATTACHMENT = f"lineages/{0:016}/attachments/{0:015}-{0:016}"
 
 
 class Records(dict):
@@ -119,9 +121,14 @@ def test_a_prefix_is_deleted_as_it_stands_at_that_place_and_before_the_commits_o
     assert judged({"p/old": 1, "p/n": 9, "p": 0}, *requests)[1] == {"p": 0, "p/kept": 2, "p/n": 1, "p/later": 3}
 
 
+def reads(most):
+    return Budget(write=Cost(most, math.inf))
+
+
 def test_a_prefix_with_many_records_is_sent_back_to_be_judged_ahead():
     before = {"p1": 1, "p2": 2, "p3": 3}
-    assert judged(before, {"delete_prefix": ["p"]}, most_prefixed=2) == ([(Verdict.TOO_LATE, None)], before)
+    assert judged(before, {"delete_prefix": ["p"]}, budget=reads(9)) == ([(Verdict.TOO_COSTLY, None)], before)
+    assert judged(before, {"delete_prefix": ["p"]}, budget=reads(10)) == ([None], {})
 
 
 KEYS = st.sampled_from([b"a", b"b", b"c", b"d", b"p/1", b"p/2", b"p/3", b"p/4"])
@@ -181,7 +188,52 @@ def test_a_scanned_range_that_was_judged_ahead_conflicts_with_any_later_change_i
     assert (draft.verdicts, draft.notes[0].key) == ([verdict], b"p/" if verdict else None)
 
 
-def test_a_prefix_takes_no_other_key_of_its_round_and_counts_each_record_once():
+def test_a_prefix_takes_no_other_key_of_its_round():
     earlier = {"put": {"q": 1, "p/both": 2}, "delete": ["p/gone"]}
-    outcome = judged({"p/both": 1, "p/gone": 1}, earlier, {"delete_prefix": ["p/"]}, most_prefixed=1)
+    outcome = judged({"p/both": 1, "p/gone": 1}, earlier, {"delete_prefix": ["p/"]})
     assert outcome == ([None, None], {"q": 1})
+
+
+def test_a_commit_adds_to_nothing_under_any_of_its_prefixes_and_to_the_old_value_elsewhere():
+    before = dict.fromkeys(["a/1", "a/b/1", "a/c", "m", "z/1"], 10)
+    request = Request(adds=[(key.encode(), b"1") for key in before], prefixes=[b"z/", b"a/b/", b"a/"])
+    derived, failures = derive(request, lambda key: b"10", {})
+    assert (derived, failures) == ({key.encode(): b"1" for key in before} | {b"m": b"11"}, [])
+
+
+def test_a_put_outlives_its_own_commits_deletion_of_the_prefix_over_it():
+    assert judged({"p/1": 1, "p/2": 1}, {"put": {"p/1": 2}, "delete_prefix": ["p/"]}) == ([None], {"p/1": 2})
+
+
+def built(budget, *writes):
+    """The verdicts on these writers' writes, and the places of those that were put off."""
+    proposals = [replace(proposed(request, n), writer=writer) for n, (writer, request) in enumerate(writes)]
+    judge = Judge(state := Records(), state.position(0), budget)
+    draft, _ = judge.build(proposals, RecentRounds(START), INDEX, {})
+    assert draft.digest == state.after(*msgspec.structs.astuple(draft.changes)).position(0).digest
+    return list(draft.verdicts), [proposals.index(proposal) for proposal in judge.put_off]
+
+
+@pytest.mark.parametrize("writes", [Writes([b"k"], [b""]), Writes([b"k", END], [b"1", b"1"])])
+def test_a_record_that_no_copy_could_hold_is_refused(writes):
+    assert built(None, (b"", Request(writes))) == ([Verdict.MALFORMED], [])
+
+
+def test_a_key_that_a_commit_writes_twice_counts_once_in_the_digest():
+    assert built(None, (b"", Request(Writes([b"k", b"k"], [b"1", b"2"])))) == ([Verdict.COMMITTED], [])
+
+
+@pytest.mark.parametrize(
+    ("cost", "put_off"),
+    [
+        (lambda keys: Cost(math.inf, 3 * keys), [1, 2, 6]),
+        (lambda keys: Cost(keys, math.inf), [1, 2, 4, 5, 6]),  # reads count even if they come to nothing
+    ],
+)
+def test_the_second_half_of_a_round_is_for_cheap_writes_and_keeps_each_writers_order(cost, put_off):
+    sizes = (b"a", 5), (b"a", 3), (b"a", 1), (b"b", 2), (b"c", 2), (b"d", 1), (b"e", 1)
+    writes = [
+        (writer, Request(Writes([b"%d%d" % (n, key) for key in range(keys)], [b"1"] * keys)))
+        for n, (writer, keys) in enumerate(sizes)
+    ]
+    assert built(Budget(cost(10), cost(8), cost(2)), *writes) == ([Verdict.COMMITTED] * (7 - len(put_off)), put_off)

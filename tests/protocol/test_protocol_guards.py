@@ -84,18 +84,22 @@ def test_a_round_with_an_attachment_may_change_any_key():
     assert not frame_after(START).may_change(key_mark(b"key"))
 
 
-@pytest.mark.parametrize("flaw", ["rounds of two logs", "a gap", "no snapshot", "another pace"])
+@pytest.mark.parametrize(
+    "flaw", ["rounds of two logs", "a gap", "no snapshot", "another position", "another history", "another pace"]
+)
 def test_a_head_whose_pieces_disagree_is_refused(flaw):
     frames = chain(2)
-    sound = Head(frames[-1].position(STORE), CombinerInfo(), frames, EMPTY)
+    sound = Head(frames[-1].position(STORE), CombinerInfo(), frames, EMPTY, origins=(-1000, -500))
     assert HeadBytes(sound.encode()).whole() == sound
     index_at = sound.encode().rindex(b"BKLG")
+    later = replace(EMPTY, snapshots=[SnapshotRef("", frames[0].position(STORE), 0)])
     data = {
         "rounds of two logs": replace(sound, frames=[*chain(1, time=1.0), frames[1]]).encode(),
         "a gap": replace(sound, frames=frames[1:]).encode(),
         "no snapshot": replace(sound, index=replace(EMPTY, snapshots=[])).encode(),
-        "another pace": sound.encode()[:index_at]
-        + replace(sound, index=replace(EMPTY, poll_s=2.0)).encode()[index_at:],
+        "another position": replace(sound, position=replace(sound.position, commit=1)).encode(),
+        "another history": sound.encode()[:index_at] + replace(sound, index=later).encode()[index_at:],
+        "another pace": sound.encode()[:index_at] + replace(sound, pace_ms=2).encode()[index_at:],
     }
     with pytest.raises(Corrupt):
         HeadBytes(data[flaw]).whole()
@@ -119,7 +123,7 @@ def test_a_manifest_whose_parts_overlap_or_mix_records_is_refused(ranges):
 
 @pytest.mark.parametrize(
     ("shape", "fields"),
-    [(Writes, [[b"k"], []]), (Changes, [[b"k"], [b"1"], []]), (Proposal, [b"short id", 0, b"", "", None])],
+    [(Writes, [[b"k"], []]), (Changes, [[b"k"], [b"1"], []]), (Proposal, [0, b"short id", 0, b"", "", None])],
 )
 def test_a_structure_with_a_field_of_the_wrong_length_is_refused(shape, fields):
     with pytest.raises(Corrupt):
@@ -175,9 +179,9 @@ def test_a_merge_is_listed_only_in_place_of_whole_segments_and_above_the_floor()
         assert MergeSegments(unfit).apply(index, START) is None
 
 
-def test_changing_one_setting_keeps_the_other():
-    index = replace(EMPTY, poll_s=2.0, history_s=60.0)
-    assert Configure(poll_s=3.0).apply(index, START) == replace(index, poll_s=3.0)
+def test_a_setting_changes_only_if_it_is_given():
+    index = replace(EMPTY, history_s=60.0)
+    assert Configure().apply(index, START) == index
     assert Configure(history_s=0.0).apply(index, START) == replace(index, history_s=0.0)
 
 
@@ -221,7 +225,7 @@ def head_of(frames):
 
 
 def classify(body, held, store=STORE, is_damaged=False):
-    return HeadRead(store, held, None, is_damaged=is_damaged, wants_index=False).classify(body, len(body))
+    return HeadRead(store, held, None, is_damaged=is_damaged).classify_whole(body)
 
 
 def test_a_head_of_another_store_is_refused():
@@ -238,23 +242,39 @@ def test_rounds_that_follow_another_history_are_not_applied():
 
 def test_a_copy_is_confirmed_only_if_it_is_sound():
     [frame] = chain(1)
-    assert classify(head_of([frame]), frame.position(STORE)).step is Step.CONFIRM
+    current = classify(head_of([frame]), frame.position(STORE))
+    assert (current.step, current.frames) == (Step.APPLY, [])
     for finding in classify(head_of([frame]), frame.position(STORE), is_damaged=True), classify(head_of([frame]), None):
         assert finding.step is Step.RESTORE and finding.head is not None
 
 
-@pytest.mark.parametrize(
-    ("seen", "is_damaged", "known_etag", "condition"),
-    [
-        (None, False, "", "held"),
-        (START, False, "held", "held"),
-        (START, False, "older", None),
-        (None, True, "held", None),
-    ],
-)
-def test_a_304_is_asked_for_only_if_it_would_tell_enough(seen, is_damaged, known_etag, condition):
-    read = HeadRead(STORE, START, seen, is_damaged=is_damaged, wants_index=False)
-    assert read.condition("held", known_etag) == condition
+def classify_tail(frames, held, seen=None):
+    body = head_of(frames)
+    return HeadRead(STORE, held, seen, is_damaged=False).classify_tail(body[1:], len(body))
+
+
+def test_a_tail_counts_only_if_it_simply_continues_the_copy():
+    frames = chain(2)
+    held = frames[0].position(STORE)
+    assert classify_tail(frames, held).frames == frames[1:]
+    assert classify_tail(chain(2, time=1.0), held) is None
+    assert classify_tail(chain(1, time=1.0), held) is None
+    assert classify_tail(frames, replace(held, store_id=b"o" * 16)) is None
+    assert classify_tail([frames[0], frame_after(held, carried=Changes())], held) is None
+    assert classify_tail(frames[:1], frames[1].position(STORE)) is None
+
+
+def test_a_tail_that_is_behind_what_was_seen_has_diverged():
+    frames = chain(3)
+    with pytest.raises(Diverged):
+        classify_tail(frames[:2], START, seen=frames[2].position(STORE))
+
+
+def test_only_a_sound_copy_asks_from_an_offset():
+    assert HeadRead(STORE, START, None, is_damaged=False).aim((-700, -500)) == 700
+    assert HeadRead(STORE, START, None, is_damaged=False).aim(None) is None
+    assert HeadRead(STORE, START, None, is_damaged=True).aim((-700, -500)) is None
+    assert HeadRead(STORE, None, None, is_damaged=False).aim((-700, -500)) is None
 
 
 # What users send

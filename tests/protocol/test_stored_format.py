@@ -1,14 +1,13 @@
 """Every stored structure, key and file name is as it was released, whatever the code now calls it.
 
 `stored_format.json` has the released bytes in hex, so that no search and replace can reach them. Add to it; never
-change what it holds. A structure may gain fields at its end, or under new names.
+change what it holds. A structure may gain fields at its end, or under new names. One that format 2 drew anew is there
+again, with a 2 after its name.
 """
 
 import asyncio
 import json
 import re
-import sqlite3
-from contextlib import closing
 from pathlib import Path
 from random import Random
 from typing import get_args
@@ -17,7 +16,7 @@ import msgspec
 import pytest
 
 from bucketlog.checkout import turns
-from bucketlog.errors import LeaseHeld
+from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import keys, ledger, model
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.leases import election, expiry, fences, grants, notes
@@ -27,7 +26,20 @@ from bucketlog.local import table
 from bucketlog.local import table_set as shelf
 from bucketlog.local.folder import Membership, UnappliedRounds
 from bucketlog.local.state import CopyState
-from bucketlog.protocol import encoding, frames, head, index, manifest, names, proposals, records, segments
+from bucketlog.protocol import (
+    answers,
+    encoding,
+    format_1,
+    frames,
+    head,
+    index,
+    manifest,
+    names,
+    places,
+    proposals,
+    records,
+    segments,
+)
 from bucketlog.protocol.position import Position, genesis
 from bucketlog.transfer import workspace
 from bucketlog.tuning import Tuning
@@ -36,7 +48,7 @@ from bucketlog_lab.simulation.world import World
 
 IN_HEX = json.loads(Path(__file__).with_name("stored_format.json").read_text())
 RELEASED = {name: bytes.fromhex(data) for name, data in IN_HEX.items()}
-BUSY = Tuning(tail_changes=2, census_one_in=1, census_period_s=1)
+BUSY = Tuning(tail_changes=2, census_period_s=1)
 
 # No two fields of a structure have one value, so that a change of their order shows.
 AT = Position(
@@ -64,33 +76,42 @@ REQUEST = proposals.Request(
     last_round=6,
     edit=index.RaiseFloor(floor=7, drop_snapshots=["n"]),
     attachment="t",
+    announces="u",
 )
 PROPOSAL = proposals.Proposal(id=b"i" * 16, seen_round=1, seen_chain=b"c", author="a", request=REQUEST)
 ATTEMPT = model.Attempt(
     runner="r", generation=1, started_at=2.5, ended_at=3.5, outcome="failed", exit_status=4, output="o", error="e"
 )
+TURN = proposals.Turn(id=b"t" * 16, seen_round=1, seen_chain=b"c", ms=2)
+HEADER = head.HeadHeader(
+    position=AT,
+    combining=head.CombinerInfo(combiner=b"c", distance_ms=1, crowd=2, extra_ms=3, guest=b"g"),
+    pace_ms=4,
+    history_round=5,
+    frames_bytes=6,
+    origins=(-7, 8),
+)
 
 IN_MESSAGEPACK = {
-    "front": head.HeadHeader(
-        position=AT, combining=head.CombinerInfo(combiner=b"c", crowd=1), poll_s=2.5, frames_bytes=3
-    ),
-    "index": index.Index(
+    "front 2": HEADER,
+    "index 2": index.Index(
         lineages=[LINEAGE],
         snapshots=[SNAPSHOT],
         segments=[SEGMENT],
         sealed_through=1,
         floor=2,
-        poll_s=3.5,
         history_s=4.5,
         attached_bytes=5,
         collected=AT,
     ),
+    "home 2": index.Index([], [], [], 1, 2, home=places.Home(url="u", endpoint="e", anchored_at=3.5, is_backup=True)),
     "note": NOTE,
     "manifest": manifest.Manifest(position=AT, parts=[PART]),
-    "post": proposals.Post(writer=b"w", expires=1.5, proposals=[PROPOSAL]),
+    "post 2": proposals.Post(writer=b"w", expires=1.5, entries=[PROPOSAL, TURN], key="k"),
+    "answer 2": answers.Answer(b"l", 1, [answers.Ruling(b"i", frames.Verdict.CONFLICT, 3, b"k", {b"w": b"4"})]),
     "snapshot edit": index.AddSnapshot(snapshot=SNAPSHOT, oldest_upload=1, borrows_from=["b"]),
     "merge edit": index.MergeSegments(merged=SEGMENT),
-    "settings edit": index.Configure(poll_s=1.5, history_s=2.5),
+    "settings edit 2": index.Configure(history_s=2.5),
     "block": CHANGES,
     "page": table.IndexPage(last_keys=[b"k"], pointers=table.POINTER.pack(1, 2, 3), filter=b"f"),
     "watchers": election._Seats(seats=[election._Seat(rank=1.5, refreshed_at=2.5)]),
@@ -145,8 +166,10 @@ def exact_bytes():
     kinds = [kind.FRONT, kind.INDEX, kind.SEGMENT, kind.ATTACHMENT, kind.MANIFEST, kind.POST, kind.HEARTBEAT]
     verdicts = [verdict.COMMITTED, verdict.EDITED, verdict.CONFLICT, verdict.LEASE_LOST, verdict.OLD_LINEAGE]
     verdicts += [verdict.NOT_A_NUMBER, verdict.CANCELLED, verdict.TOO_LATE, verdict.COLLECTED]
+    verdicts += [verdict.TOO_COSTLY, verdict.MALFORMED, verdict.ANNOUNCED]
     return {
-        "envelope": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
+        "envelope 2": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
+        "trailer 2": HEADER.trailer(),
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, len(verdict)]),
         "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
@@ -161,7 +184,7 @@ def exact_bytes():
             names.SPOT_CHECK,
             election.WATCHERS,
             IN_JSON["grant"].heartbeat,
-            names.new_post(1, b"i" * 16, names.INBOX_SHARDS, Random(0)),
+            names.new_post(1, b"i" * 16, 4, Random(0)),
             *(names.new_object(folder, AT, Random(0)) for folder in get_args(names.Folder)),
         ),
         "system keys": lines(
@@ -174,7 +197,7 @@ def exact_bytes():
             keys.CAPABILITIES,
             keys.MARK,
             keys.PRUNED,
-            turns._TICKETS,
+            turns.TICKETS,
         ),
     }
 
@@ -208,6 +231,19 @@ def test_names_and_numbers_are_as_released(name):
     assert exact_bytes()[name] == RELEASED[name]
 
 
+def test_the_head_of_format_1_is_read_as_released():
+    assert format_1.old_position(RELEASED["front"]) == AT
+    assert encoding.unwrap(encoding.Kind.POST, AT.store_id, RELEASED["envelope"]) == b"payload"
+    front = msgspec.msgpack.encode([*msgspec.msgpack.decode(RELEASED["front"])[:3], len(RELEASED["frame"])])
+    rest = RELEASED["frame"] + encoding.wrap(encoding.Kind.INDEX, AT.store_id, AT.lineage, RELEASED["index"])
+    assert format_1.old_contents(front, rest) == ([frames.decode_frame(RELEASED["frame"])], IN_MESSAGEPACK["index 2"])
+
+
+def test_a_post_of_format_1_is_refused():
+    with pytest.raises(Corrupt):
+        proposals.decode_post(AT.store_id, encoding.wrap(encoding.Kind.POST, AT.store_id, AT.lineage, RELEASED["post"]))
+
+
 def test_a_frame_is_read_and_written_as_released():
     """Its bytes depend on zstd's version, so they are compared through the reader that the released ones pin."""
     for frame in frames.decode_frame(RELEASED["frame"]), some_frame():
@@ -220,7 +256,7 @@ def test_a_frame_is_read_and_written_as_released():
 
 
 async def names_in_use(world):
-    """The paths in a busy checkout and its tables' columns, with what is random left out."""
+    """The paths in a busy checkout, with what is random left out."""
     a = await world.start("a")
     for number in range(6):
         await a.db.put(f"k{number}", number)
@@ -235,9 +271,6 @@ async def names_in_use(world):
     await asyncio.sleep(30)
     UnappliedRounds(folder := a.machine.path / ".bucketlog").add(10**6)
     paths = {re.sub("[0-9a-f]{32}", "HEX", str(path.relative_to(folder))) for path in folder.rglob("*")}
-    with closing(sqlite3.connect(folder / "state/state.db")) as connection:
-        query = "SELECT m.name || '.' || c.name FROM sqlite_master m, pragma_table_info(m.name) c"
-        paths |= {name for (name,) in connection.execute(query)}
     markers = {re.sub("[0-9a-f]+(?=-|$)", "N", key) for key in world.bucket.keys("census/")}
     return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout._access._note.name}
 

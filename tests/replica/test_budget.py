@@ -6,8 +6,10 @@ from random import Random
 import pytest
 
 from bucketlog import InvalidInput
+from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Polling
-from bucketlog.maintenance.census import recounted
+from bucketlog.maintenance.census import counted, is_worth_a_commit
+from bucketlog.replica.budget import machine_pace_s, share_of_polls
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -33,7 +35,7 @@ async def polls_per_s(world, seconds):
 
 @virtual
 async def test_the_owner_sets_the_budget_and_machines_share_it():
-    with World(tuning=Tuning(census_one_in=1, census_period_s=10)) as world:
+    with World(tuning=Tuning(census_period_s=10)) as world:
         owner, *_ = await awake_fleet(world, 8, 4)
         assert 25 < await polls_per_s(world, 30) < 29
         status = await owner.db.status()
@@ -41,7 +43,8 @@ async def test_the_owner_sets_the_budget_and_machines_share_it():
         assert (status.bucket.poll_s, status.bucket.awake_machines, status.bucket.poll_budget) == (0.3, None, 100)
 
         await owner.db.set_poll_budget(10)
-        await asyncio.sleep(30)
+        assert (await owner.db.status()).bucket.awake_machines == 8
+        await asyncio.sleep(1)
         assert 9 < await polls_per_s(world, 40) < 11.5
         bucket = (await owner.db.status()).bucket
         assert (bucket.awake_machines, bucket.poll_budget, bucket.is_default_budget) == (8, 10, False)
@@ -52,6 +55,42 @@ async def test_the_owner_sets_the_budget_and_machines_share_it():
         assert 25 < await polls_per_s(world, 20) < 29
 
 
+def count_of(node):
+    polling = Polling.of(checkout_of(node.db).view())
+    return polling.machines, polling.checkouts
+
+
+SMALL_BUDGET = Tuning(least_polls_per_s=2, most_polls_per_s=2, quickest_poll_s=2)
+
+
+@virtual
+async def test_checkouts_that_wake_after_their_machines_marker_are_soon_counted():
+    with World(tuning=SMALL_BUDGET) as world:
+        first, *_ = await awake_fleet(world, 6, 1)
+        await asyncio.sleep(700)  # by when each has a marker of a whole period
+        assert count_of(first) == (6, 6)
+        await awake_fleet(world, 6, 4)
+        await asyncio.sleep(120)
+        assert count_of(first) == (6, 24)
+
+
+@virtual
+async def test_machines_that_fall_idle_are_soon_left_out_of_the_count():
+    with World(tuning=SMALL_BUDGET) as world:
+        first, *_ = await awake_fleet(world, 4, 1)
+        others = [await world.start(f"other{number}") for number in range(16)]
+        feeds = [node.spawn(anext(node.db.watch("never"))) for node in others]
+        await asyncio.sleep(700)
+        assert count_of(first) == (20, 20)
+        for feed in feeds:
+            feed.cancel()
+        await asyncio.sleep(240)
+        assert count_of(first) == (4, 4)
+        markers = world.bucket.count("PUT", "census/")
+        await asyncio.sleep(600)
+        assert world.bucket.count("PUT", "census/") - markers <= 5
+
+
 @pytest.mark.parametrize("budget", [0, -1, 0.5, float("nan"), float("inf"), 10**7, True, "5"])
 @virtual
 async def test_a_bad_budget_is_refused(budget):
@@ -59,35 +98,32 @@ async def test_a_bad_budget_is_refused(budget):
         await (await world.start("a")).db.set_poll_budget(budget)
 
 
-def markers(random, minutes, sharers):
-    """Of checkouts that have each this many on their machine; None for one of release 0.1.0."""
+def markers(random, minute, sharers, tuning):
+    """Of machines that have so many awake checkouts each. One in twenty is asleep, or late in renewing."""
     return [
-        f"census/{60 * minute + random.randrange(60):012d}-8-"
-        + (random.randbytes(4).hex() if count is None else f"ffff{count:04x}")
-        + random.randbytes(4).hex()
-        for minute in minutes
+        f"census/{60 * minute + 61 + random.randrange(540):012d}-{round(100 * share_of_polls(count, 0, tuning))}-"
+        f"{count:04x}{random.randbytes(6).hex()}"
         for count in sharers
-        if not random.randrange(8)
+        if random.randrange(20)
     ]
 
 
 @pytest.mark.parametrize(
-    ("sharers", "polls_per_s"),
-    [([20] * 1400 + [1] * 600, 1850), ([1] * 2000, 1850), ([None] * 2000, 1850), ([3] * 210 + [1] * 90, 278)],
+    ("sharers", "polls_per_s"), [([20] * 70 + [1] * 600, 1875), ([1] * 2000, 1875), ([3] * 70 + [1] * 90, 300)]
 )
 def test_counts_hold_a_fleet_near_its_budget_with_few_commits(sharers, polls_per_s):
     random, tuning, polling, commits, spent = Random(0), Tuning(), Polling(), 0, []
-    machines, keys = sum(1 / (count or 1) for count in sharers), markers(random, [0], sharers)
     for minute in range(1, 61):
-        keys = keys[-600:] + markers(random, [minute], sharers)
-        for second in range(0, 60, 10):
-            if new := recounted(polling, keys, 60 * minute + second, tuning):
-                polling, commits = new, commits + 1
-        spent.append(machines / polling.pace_s(tuning))
+        new = counted(polling, markers(random, minute, sharers, tuning), 60 * minute, tuning)
+        if is_worth_a_commit(polling, new, tuning):
+            polling, commits = new, commits + 1
+        spent.append(sum(1 / machine_pace_s(polling.pace_ms(tuning), count, 0, tuning) for count in sharers))
     assert sum(spent) / len(spent) == pytest.approx(polls_per_s, rel=0.08)
     assert commits < 40
 
 
 def test_a_small_team_is_never_counted_in_the_log():
-    random = Random(0)
-    assert not any(recounted(Polling(), markers(random, [0, 1], [1] * 12), 120, Tuning()) for _ in range(2000))
+    random, tuning = Random(0), Tuning()
+    for minute in range(2000):
+        new = counted(Polling(), markers(random, minute, [1] * 12, tuning), 60 * minute, tuning)
+        assert not is_worth_a_commit(Polling(), new, tuning)

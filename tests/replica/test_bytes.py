@@ -28,13 +28,14 @@ def log_bytes(world):
     return HeadBytes(world.bucket.read("head")).header.position.log_bytes
 
 
+@pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(
-    ("gap_s", "value_bytes", "distance_s", "poll_interval", "most_times"),
-    [(0.5, 200, 0.04, None, 2.5), (0.02, 8000, 0.2, None, 1.7), (0.02, 8000, 0.2, 3, 1.3), (0.5, 200, 0.04, 15, 1.4)],
+    ("gap_s", "value_bytes", "distance_s", "poll_interval"),
+    [(0.5, 200, 0.04, None), (0.02, 8000, 0.2, None), (0.02, 8000, 0.2, 3), (0.5, 200, 0.04, 15)],
 )
 @virtual
-async def test_a_follower_downloads_little_more_than_the_log(gap_s, value_bytes, distance_s, poll_interval, most_times):
-    with World(tuning=Tuning(upkeep_check_s=1e6), bucket=VirtualBucket(0, profile="s3")) as world:
+async def test_a_follower_downloads_little_more_than_the_log(gap_s, value_bytes, distance_s, poll_interval, seed):
+    with World(tuning=Tuning(upkeep_check_s=1e6), bucket=VirtualBucket(seed, profile="s3")) as world:
         world.bucket.distances_s["follower"] = distance_s
         writer, random = await world.start("writer", follow=False), Random(0)
         follower = await world.start("follower", poll_interval=poll_interval)
@@ -45,28 +46,29 @@ async def test_a_follower_downloads_little_more_than_the_log(gap_s, value_bytes,
             saved = await writer.db.put("k", random.randbytes(random.randrange(value_bytes, 2 * value_bytes)).hex())
         await asyncio.sleep(2 * (poll_interval or 1))
         assert follower.db.position.commit == saved.commit
-        assert sum(sizes) < most_times * log_bytes(world)
+        assert sum(sizes) < 1.3 * log_bytes(world)
 
 
 @pytest.mark.parametrize("meanwhile", [0, 1, 5, 40])
 @virtual
-async def test_a_gap_is_found_in_a_head_that_has_moved_on(meanwhile):
-    with World() as world:
+async def test_the_rounds_are_found_in_a_head_whose_origin_moves_during_the_poll(meanwhile):
+    with World(tuning=Tuning(inline_recent_s=0, seal_bytes=1)) as world:
         writer, random = await world.start("writer", follow=False), Random(0)
         follower = await world.start("follower", follow=False)
-        await follower.db.sync()
 
         async def write(count):
             for _ in range(count):
                 await writer.db.put(f"k{random.randrange(9)}", random.randbytes(3000).hex())
 
         await write(12)
-        hold = world.bucket.inject("hold", "GET", "head", client="follower", skip=1, count=1)
+        await follower.db.sync()
+        await write(3)
+        hold = world.bucket.inject("hold", "GET", "head", client="follower", count=1)
         syncing = follower.spawn(follower.db.sync())
         await asyncio.sleep(0.05)
         await write(meanwhile)
         world.bucket.heal(hold)
-        assert hold.fired and (await syncing).commit >= 12
+        assert hold.fired and (await syncing).commit == 15 + meanwhile
         checkout_of(follower.db).check(thorough=True)
 
 
@@ -86,6 +88,8 @@ async def test_a_small_rewind_costs_a_follower_what_it_changed(undone, is_busy):
         writer, random = await world.start("writer", follow=False), Random(0)
         await writer.db.commit(put={f"k{n}": random.randbytes(100).hex() for n in range(20_000)})
         size = (await writer.db.snapshot()).size
+        for number in range(5):  # which `head` still holds, and the follower need not read again
+            await writer.db.put(f"recent{number}", random.randbytes(20_000).hex())
         good = await writer.db.put("k7", "since the snapshot")
         follower, other = await world.start("follower", follow=False), await world.start("other", follow=False)
         before = [(record.key, record.value, record.version) async for record in await writer.db.scan()]

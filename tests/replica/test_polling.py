@@ -1,13 +1,9 @@
 """The fleet keeps its own polling within a budget. Time here is virtual."""
 
 import asyncio
-from random import Random
 
-from bucketlog.api.database import checkout_of
-from bucketlog.protocol.index import Configure
-from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 PACE_S = 0.3  # not read from `Tuning`, or a default that multiplied the bill would pass
@@ -91,27 +87,6 @@ async def test_a_short_replay_does_not_wait_for_tidying():
         b.env.offload_s, began = 1000, b.env.now()
         assert (await b.db.sync()).commit == 21
         assert b.env.now() - began < b.env.offload_s
-
-
-@virtual
-async def test_a_very_large_fleets_follower_waits_out_a_burst_but_not_for_ever():
-    with World(tuning=Tuning(upkeep_crowd=5), bucket=VirtualBucket(0, profile="s3")) as world:
-        writers = [await world.start(f"m{n}", follow=False) for n in range(12)]
-        await checkout_of(writers[0].db).commit(Request(edit=Configure(poll_s=4)))
-        follower, random, shown = await world.start("follower"), Random(0), []
-        await asyncio.sleep(10)
-
-        async def write(node):
-            while True:
-                await node.db.put(node.name, random.randbytes(1000).hex())
-
-        for node in writers:
-            node.spawn(write(node))
-        for _ in range(36):
-            await asyncio.sleep(1)
-            shown.append(follower.db.position.commit)
-        assert 3 <= len(set(shown)) <= 5  # nine polls
-        assert (await follower.db.sync()).commit > shown[-1]
 
 
 @virtual

@@ -151,7 +151,12 @@ async def test_a_poll_may_be_satisfied_by_a_neighbours():
         await asyncio.sleep(65)
         saved, began = await writer.db.put("k", 1), true_time()
         await asyncio.sleep(0.1)
-        assert all(await asyncio.gather(*(n.spawn(checkout_of(n.db).poll(max_age_s=0.05)) for n in nodes)))
+
+        async def look(node):
+            checkout_of(node.db).want_fresh(max_age_s=0.05)
+            await asyncio.sleep(0.05)
+
+        await asyncio.gather(*(node.spawn(look(node)) for node in nodes))
         assert polls_since(world, began).total() == 1
         for node in nodes:
             health = checkout_of(node.db).health
@@ -269,3 +274,16 @@ async def test_a_checkout_that_turns_to_another_bucket_takes_no_more_news_of_the
             await writer.db.put("k", number)
             await asyncio.sleep(1)
         assert moved.db.position.commit == 0 and copy.count("GET", "head") > 10
+
+
+@pytest.mark.parametrize(("own_s", "most_downloads"), [(0, 2), (3, 3)])
+@virtual
+async def test_a_slow_neighbour_is_overtaken_but_not_by_all_who_are_as_slow(own_s, most_downloads):
+    with World(tuning=Tuning(attachment_bytes=100, upkeep_check_s=1e6)) as world:
+        writer, nodes = await neighbours(world, 8)
+        world.bucket.inject("slow_reply", "GET", "lineages/", seconds=4, count=1)
+        world.bucket.inject("slow_reply", "GET", "lineages/", seconds=own_s)
+        before, commit = world.bucket.count("GET", "lineages/"), (await writer.db.put("k", "x" * 200)).commit
+        await asyncio.sleep(2 if own_s == 0 else 6)
+        assert sum(node.db.position.commit == commit for node in nodes) >= 7
+        assert world.bucket.count("GET", "lineages/") - before <= most_downloads

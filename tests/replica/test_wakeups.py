@@ -13,18 +13,18 @@ from bucketlog.wakeups import Wakeups
 
 def test_only_the_groups_other_listeners_are_woken(tmp_path):
     async def main():
-        woken = {name: asyncio.Event() for name in ("a", "b", "stranger")}
-        each = {name: Wakeups(tmp_path / "fifos", "ours" if len(name) == 1 else "theirs", name) for name in woken}
+        woken = {name: asyncio.Event() for name in ("a", "b", "c", "stranger")}
+        each = {name: Wakeups(tmp_path / "fifos", "ours" if len(name) == 1 else "theirs") for name in woken}
         for _ in range(2):
             for name, wakeups in each.items():
-                wakeups.listen(woken[name].set)
+                wakeups.listen(name, woken[name].set)
             os.mkfifo(tmp_path / "fifos/ours-dead")
             for _ in range(70_000 if not woken["b"].is_set() else 1):  # more than a FIFO holds
-                each["a"].wake_others()
+                each["a"].wake_others(lambda name: name != "c")
             woken["b"].clear()
             await woken["b"].wait()
-            assert not woken["a"].is_set() and not woken["stranger"].is_set()
-            assert sorted(each["a"].listeners()) == ["a", "b"] and not (tmp_path / "fifos/ours-dead").exists()
+            assert not any(woken[name].is_set() for name in ("a", "c", "stranger"))
+            assert sorted(each["a"].listeners()) == ["a", "b", "c"] and not (tmp_path / "fifos/ours-dead").exists()
             shutil.rmtree(tmp_path / "fifos")
         for wakeups in each.values():
             wakeups.leave()

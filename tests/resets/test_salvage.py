@@ -20,14 +20,16 @@ def flip(world, key, at):
     return bytes(data)
 
 
-@pytest.mark.parametrize("place", [0, 31, 60, -40, -1], ids=["magic", "size", "front", "index", "last checksum"])
+@pytest.mark.parametrize("place", ["magic", "size", "front", "index", "padding", "trailer", "last byte"])
 @virtual
 async def test_damage_outside_the_rounds_loses_no_commit(place):
     with World(tuning=ALL_IN_HEAD) as world:
         a, old = await world.start("a", follow=False), await world.start("old", follow=False)
         await fill(old.db, 1)
         await fill(a.db, 5, prefix="later")
-        expected, damaged = await records(a.db), flip(world, "head", place)
+        data, places = world.bucket.read("head"), {"magic": 0, "size": 31, "front": 60, "trailer": -12, "last byte": -1}
+        places |= {"index": data.rindex(b"BKLG") + 60, "padding": data.index(head_of(world).frames[0].data) - 1}
+        expected, damaged = await records(a.db), flip(world, "head", places[place])
         done = await recover(old)
         assert (done.from_commit, done.salvaged_commits) == (6, 5)
         assert await joined_records(world) == await records(a.db) == expected

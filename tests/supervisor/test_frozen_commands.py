@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.fences import InheritedFence, ParentLease
 from bucketlog.supervisor.strays import create_marker
+from bucketlog_lab.store import Fault
 
 
 class Holder:
@@ -52,7 +54,6 @@ def test_all_of_a_job_is_frozen_and_goes_on_to_write_under_the_new_lease(stage):
         stage.see_frozen(*ESCAPES)
         assert holder.do("resume") == "done"
         stage.see_ticking(*ESCAPES)
-    # This is also what makes 0.1.0 refuse the write.
     assert json.loads(Path(fence["deadline_file"]).read_text())["generation"] > fence["generation"]
     (stage.folder / "go").touch()
     assert holder.says() == "0"
@@ -168,6 +169,26 @@ def test_a_lock_inside_a_job_is_frozen_and_thawed_with_it(stage):
     holder.do("resume")
     stage.see_ticking("inner")
     assert not stage.has("inner.got")
+
+
+@pytest.mark.parametrize("is_job_frozen", [False, True])
+def test_a_lock_inside_a_job_outlasts_an_outage_if_nobody_else_has_had_it(stage, store, url, is_job_frozen):
+    writing = "sh tick inner & until [ -e go ]; do sleep 0.02; done; bucketlog put after 1"
+    holder = Holder(stage, f"bucketlog lock inner --ttl 3 -- sh -c '{writing}'")
+    stage.see_ticking("inner")
+    store.add_fault(Fault("outage", prefix=url))
+    if is_job_frozen:
+        holder.do("lose")
+    time.sleep(3)  # the lock's TTL
+    stage.see_frozen("inner")
+    store.clear_faults()
+    if is_job_frozen:
+        holder.do("resume")
+    stage.see_ticking("inner")
+    (stage.folder / "go").touch()
+    assert holder.says() == "0"
+    with bucketlog.open(stage.folder, max_staleness=0) as db:
+        assert db.get("after").value == 1 and "inner" not in [lease.name for lease in db.leases()]
 
 
 def test_a_thaw_does_not_wake_a_command_whose_own_lease_has_ended(stage):

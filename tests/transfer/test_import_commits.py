@@ -75,9 +75,9 @@ async def test_an_import_is_one_commit_over_the_records_there(tuning):
 async def test_what_is_small_beside_the_store_is_an_ordinary_commit():
     with World(tuning=Tuning(import_commit_bytes=100)) as world:
         a = await world.start("a")
-        for records in numbered(5000), numbered(100, "new"), numbered(4000, "newer"):
+        for records in numbered(5000), numbered(100, "new"), numbered(800, "more"), numbered(4000, "newer"):
             await a.db.import_file(source(records))
-        assert [commit.kind for commit in await a.db.log()] == ["import", "commit", "import"]
+        assert [commit.kind for commit in await a.db.log()] == ["import", "commit", "commit", "import"]
 
 
 @ROUTES

@@ -252,3 +252,43 @@ def test_export_then_import_gives_the_same_records_and_bytes(records, tuning):
             return await contents(b.db)
 
     assert repr(run(story())) == repr(dict(sorted(records.items(), key=lambda item: item[0].encode())))
+
+
+@pytest.mark.parametrize("saved_as", SAVED_AS)
+def test_with_no_header_the_first_row_is_a_record(saved_as, tuning):
+    data = SAVED_AS[saved_as](b'1,"Goroka; PG",-6.08\n2,"Madang, PG",\n3,x|y,7\n')
+    assert imported(data, tuning, header=False, key="column_1", types={"column_3": "number"}) == {
+        "1": {"column_1": "1", "column_2": "Goroka; PG", "column_3": -6.08},
+        "2": {"column_1": "2", "column_2": "Madang, PG", "column_3": None},
+        "3": {"column_1": "3", "column_2": "x|y", "column_3": 7},
+    }
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "rows"),
+    [
+        (b"a;1,5,6\nb;2\n", {}, [["a", "1,5,6"], ["b", "2"]]),
+        (b"sep=;\na;1,5\nb;2,5\n", {}, [["a", "1,5"], ["b", "2,5"]]),
+        (b'a\t1,5\nb\t"2,5\n', {"format": "tsv"}, [["a", "1,5"], ["b", '"2,5']]),
+        (b"a\nb\n", {}, [["a"], ["b"]]),
+        (b"\n", {}, []),
+    ],
+)
+def test_with_no_header_the_rows_show_the_delimiter(data, options, rows, tuning):
+    found = imported(data, tuning, header=False, key="column_1", **options)
+    assert [list(row.values()) for row in found.values()] == rows
+
+
+@pytest.mark.parametrize(
+    ("data", "key", "message"),
+    [
+        (b"a;1,5\nb;2,5\n", "column_1", "delimiter may be"),
+        (b"1,a\n2,b\n", "1", "With no header, the columns are 'column_1', 'column_2'"),
+        (b"1,a,x\n2,b\n", "column_1", "Line 2.* this row has 2"),
+        (b"1,a\n", None, "give --key"),
+        (b'{"a": 1}\n', "column_1", "Only CSV and TSV"),
+    ],
+)
+def test_with_no_header_a_doubtful_file_is_refused(data, key, message):
+    with pytest.raises(InvalidInput, match=message):
+        imported(data, header=False, key=key)

@@ -70,6 +70,8 @@ async def test_the_combiner_steps_down_and_stops_listing_when_the_inbox_is_quiet
         await asyncio.sleep(2)
         listings = world.bucket.count("LIST", names.INBOX)
         await asyncio.sleep(5)
+        assert not any(node.db.is_combining for node in nodes)
+        await asyncio.sleep(Tuning().standing_s)
         assert (front(world).combining.combiner, world.bucket.count("LIST", names.INBOX)) == (b"", listings)
         assert await total(world) == 50
 
@@ -166,6 +168,14 @@ async def test_contended_transactions_take_turns():
 
 
 @virtual
+async def test_one_process_s_transactions_on_one_key_wait_in_line_past_their_timeout():
+    with s3_world() as world:
+        a = await world.start("a", timeout=5)
+        await asyncio.gather(*(a.spawn(a.db.transact(lambda tx: tx.add("n", 1))) for _ in range(150)))
+        assert await total(world) == 150
+
+
+@virtual
 async def test_a_dead_transactions_ticket_is_removed():
     with s3_world() as world:
         a, b = await world.start("a"), await world.start("b")
@@ -181,7 +191,7 @@ async def test_an_unforeseen_fault_ends_the_writes_and_the_listing(monkeypatch):
         a = await world.start("a", follow=False)
         await a.db.put("k", 1)
         head = HeadBytes(world.bucket.read("head")).whole()
-        world.bucket.write("head", replace(head, combining=CombinerInfo(b"gone", 5)).encode())
+        world.bucket.write("head", replace(head, combining=CombinerInfo(b"gone", crowd=50)).encode())
         await a.db.put("k", 2)  # which takes the role over
         await asyncio.sleep(0.05)
         assert a.db.is_combining
@@ -208,7 +218,7 @@ async def test_a_writer_that_was_kept_waiting_gives_each_new_combiner_a_full_ter
                 head = HeadBytes(world.bucket.read("head")).whole()
                 at = head.position
                 frame = Draft(at.lineage, at.commit, at.digest).frame(at, checkout_of(a.db).client.time())
-                world.bucket.write("head", head.then(frame, head.index, CombinerInfo(name, 1), Tuning()).encode())
+                world.bucket.write("head", head.then(frame, head.index, CombinerInfo(name, crowd=1), Tuning()).encode())
                 await asyncio.sleep(0.1)
 
         await combine_without_listing(b"first", 1)
@@ -266,7 +276,10 @@ async def test_the_combiner_steps_down_when_only_one_writer_is_left():
             if task is not last:
                 task.cancel()
         await asyncio.sleep(4)
-        assert (front(world).combining.combiner, last.done()) == (b"", False)
+        posts, commit = world.bucket.count("PUT", names.INBOX), front(world).position.commit
+        await asyncio.sleep(1)
+        assert not checkout_of(combiner.db).health.has_role and world.bucket.count("PUT", names.INBOX) == posts
+        assert front(world).position.commit - commit > 10 and not last.done()
 
 
 @virtual

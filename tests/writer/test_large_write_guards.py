@@ -1,7 +1,5 @@
 """What a large write must take in between its preparation and its round, and what may hold a write back."""
 
-import asyncio
-from random import Random
 from types import SimpleNamespace
 
 import msgspec
@@ -14,10 +12,9 @@ from bucketlog.protocol import documents, names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.judge import RecentRounds
-from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.protocol.proposals import Proposal, Request, decode_post
 from bucketlog.protocol.records import Writes
 from bucketlog.tuning import Tuning
-from bucketlog.writer.bell import Bell
 from bucketlog.writer.large import LargeCommit, Overtaken
 from bucketlog.writer.right_of_way import Claimed, RightOfWay
 from bucketlog_lab.simulation import virtual
@@ -78,16 +75,18 @@ async def test_a_large_write_that_cannot_follow_the_log_must_be_prepared_again(t
 @virtual
 async def test_a_post_too_large_for_the_bell_is_named_in_it_and_still_summons():
     with World() as world:
-        checkout = checkout_of((await world.start("a", follow=False)).db)
-        at, bell, id = checkout.position, Bell(checkout.client, checkout.store_id), new_id(0, 9, Random(0))
-        proposal = Proposal(id, at.round, at.chain, "", build_request({"k": "x" * 40_000}))
-        key = names.new_post(at.round + 1, id, 1, Random(0))
-        await bell.ring(Post(b"far", checkout.client.time() + 5, [proposal], key=key), at)
-        assert (await bell.listen()).all_proposals() == []
-        assert bell.unanswered(RecentRounds(at), b"near").key == key
-        assert bell.unanswered(RecentRounds(at), b"far") is None
-        await asyncio.sleep(10)
-        assert bell.unanswered(RecentRounds(at), b"near") is None
+        near, far = await world.start("near"), await world.start("far", follow=False)
+        world.bucket.distances_s["far"] = 0.3
+
+        async def write_for_ever():
+            while True:
+                await near.db.put("near", 1)
+
+        near.spawn(write_for_ever())
+        world.bucket.inject("empty_page", "LIST")
+        await far.db.put("k", "x" * 40_000)
+        ring = decode_post(checkout_of(far.db).store_id, world.bucket.read(names.BELL))
+        assert ring.entries == [] and ring.key in world.bucket.objects
 
 
 def test_a_write_gives_way_once_and_only_to_a_live_claim_on_its_keys():

@@ -12,9 +12,8 @@ from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import frames, names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.frames import Draft, attachment_writes
-from bucketlog.protocol.head import CombinerInfo, HeadBytes
-from bucketlog.protocol.proposals import decode_post
+from bucketlog.protocol.frames import attachment_writes
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.liveness import longest_wait
@@ -141,7 +140,7 @@ async def test_a_far_writer_gets_past_a_standing_combiner_that_has_stopped(fate)
         keep_writing(near)
         await far.db.put("k", 1)
         await far.db.put("k", 2)
-        assert header(world).combining.holder and header(world).combining.distance_ms < 50
+        assert header(world).combining.combiner and header(world).combining.distance_ms < 50
         getattr(near, fate)()
         assert await timed(far.db.put("k", 3)) < 2
         assert await timed(far.db.put("k", 4)) < 0.7
@@ -158,7 +157,7 @@ async def test_a_far_writer_with_a_short_timeout_gets_past_a_standing_combiner_t
         near.crash()
         await far.db.close()
         await asyncio.sleep(Tuning().standing_s + 5 if is_command else 2)
-        assert header(world).combining.holder and not header(world).combining.combiner
+        assert header(world).combining.combiner
         far = await world.start("far", timeout=1.8, follow=False)
         for _ in range(1 if is_command else 5):
             with suppress(Unavailable, OutcomeUnknown):
@@ -179,7 +178,7 @@ async def test_a_standing_combiner_goes_quiet_when_nobody_needs_it():
         await asyncio.sleep(Tuning().standing_s + 5)
         requests = world.bucket.count(prefix=names.INBOX)
         await asyncio.sleep(60)
-        assert (header(world).combining.holder, world.bucket.count(prefix=names.INBOX)) == (b"", requests)
+        assert (header(world).combining.combiner, world.bucket.count(prefix=names.INBOX)) == (b"", requests)
 
 
 @virtual
@@ -319,25 +318,6 @@ def test_every_write_is_decided_within_its_bound_in_a_random_fleet(seed):
     assert longest_wait(seed).share_of_bound < 1
 
 
-@pytest.mark.parametrize(
-    ("before", "amount", "is_offered"), [(5, 1, True), (None, -1, True), (0.5, 1, False), (5, 0.1, False)]
-)
-@virtual
-async def test_only_whole_sums_are_left_to_a_first_release_combiner_that_cannot_be_outraced(before, amount, is_offered):
-    with s3_world() as world:
-        far = await start(world, "far", 0.3)
-        await far.db.put("other" if before is None else "n", before)
-        far.spawn(far.db.commit(add={"n": amount}))
-        for _ in range(100):
-            head = HeadBytes(world.bucket.read("head")).whole()
-            at = head.position
-            frame = Draft(at.lineage, at.commit, at.digest).frame(at, world.bucket.time())
-            world.bucket.write("head", head.then(frame, head.index, CombinerInfo(b"old", 5), Tuning()).encode())
-            await asyncio.sleep(0.05)
-        posts = [decode_post(at.store_id, world.bucket.read(key)) for key in world.bucket.keys(names.inbox_shard(0))]
-        assert posts and any(post.proposals for post in posts) == is_offered
-
-
 @virtual
 async def test_writers_beside_a_large_commit_need_not_open_it_and_still_read_it_rightly(monkeypatch):
     with s3_world(Tuning(large_keys=20, attachment_bytes=100)) as world:
@@ -361,7 +341,7 @@ async def test_a_crowd_does_not_keep_deposing_combiners_that_stall_again_and_aga
         waits, holders = [keep_writing(node) for node in nodes], set()
         await asyncio.sleep(3)
         for _ in range(20):
-            holders.add(header(world).combining.holder)
+            holders.add(header(world).combining.combiner)
             combiner = next(node for node in nodes if node.db.is_combining)
             combiner.pause()  # as on a host with no core to spare
             await asyncio.sleep(0.8)

@@ -1,22 +1,23 @@
 """Each guard of the write path, met in a state where it alone stands between a caller and a wrong answer."""
 
 import asyncio
+import gc
+import math
 from random import Random
 
 import pytest
+from listening import start_listening, waiting_at
 from msgspec.structs import replace
 
-from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
+from bucketlog import Conflict, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import encode_attachment
-from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
-from bucketlog.tasks import Signal
+from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
-from bucketlog.writer.bell import Bell
-from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import Preparations
 from bucketlog.writer.pending import Exposure, Write
 from bucketlog_lab.simulation import VirtualBucket, virtual
@@ -148,9 +149,10 @@ async def test_a_posted_write_is_left_to_the_log_though_its_precondition_fails_f
         await a.db.put("k", "deleted before the post is read")
         checkout = checkout_of(a.db)
         at, writer = await checkout.sync(), checkout._committer.writer
-        writer._pending.add(write := Write(build_request(put={"k": 1}, expect={"k": 0}), [], -1))
+        writer._pending.add(write := Write(build_request(put={"k": 1}, expect={"k": 0}), [], math.inf))
         Exposure(writer._pending.ready(at), None)
-        assert writer._sendable(at) == [write]
+        write.head_requests_before = -1  # as if that head had been confirmed since it began
+        assert writer._pending.ready(at) == [write]
 
 
 @virtual
@@ -224,8 +226,7 @@ async def test_a_write_whose_round_has_been_collected_ends_unknown_without_waiti
         a.resume()
         with pytest.raises(OutcomeUnknown) as unknown:
             await asyncio.wait_for(writing, 60)
-        with pytest.raises(HistoryGone):
-            await a.db.outcome(unknown.value.id)
+        assert (await a.db.outcome(unknown.value.id)).commit == (await b.db.get("n")).version
         assert (await b.db.get("n")).value == 1
 
 
@@ -264,6 +265,12 @@ async def test_a_stray_file_among_the_doubts_holds_up_no_write():
         for name in ".DS_Store", "ab":
             (doubts / name).touch()
         assert (await a.db.put("k", 1)).commit == 1
+
+
+def test_settling_a_doubt_twice_leaves_the_folder_in_which_another_process_is_about_to_note_one(tmp_path):
+    (tmp_path / "doubts").mkdir()
+    Doubts(tmp_path).remove(bytes(16))
+    assert (tmp_path / "doubts").exists()
 
 
 # Large commits
@@ -314,15 +321,15 @@ async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_
         checkout = checkout_of((await world.start("a", timeout=5)).db)
         at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
         world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
-        attachments = Preparations(checkout.client, checkout._local, checkout._replica, Signal())
+        attachments = Preparations(checkout.client, checkout.store_id, Flag())
         world.bucket.inject("outage", "GET", key)
-        assert attachments.prepared(b"id", Request(attachment=key)) is None
+        assert attachments.prepared(b"id", key) is None
         await asyncio.sleep(120)
         world.bucket.heal()
         for _ in range(2):
-            assert attachments.prepared(b"id", Request(attachment=key)) is None
+            assert attachments.prepared(b"id", key) is None
             await asyncio.sleep(1)
-        assert attachments.prepared(b"id", Request(attachment=key)).writes == writes
+        assert attachments.prepared(b"id", key).writes == writes
 
 
 # The inbox
@@ -344,6 +351,22 @@ async def test_a_combiner_hears_every_post_in_spite_of(trouble):
             world.bucket.write(names.new_post(at.round, bytes(16), 1, random), b"junk")
         else:
             world.bucket.inject(*trouble, names.INBOX, count=4)
-        inbox = Inbox(checkout.client, Bell(checkout.client, at.store_id), at.store_id, RecentRounds(at), Signal())
+        listener = start_listening(checkout, at)
         await asyncio.sleep(5)
-        assert {proposal.id for proposal in inbox.proposals()} == {proposal.id for proposal in proposals}
+        assert {proposal.id for proposal in waiting_at(listener, 0)} == {proposal.id for proposal in proposals}
+
+
+@virtual
+async def test_saved_writes_leave_nothing_for_the_garbage_collector():
+    with World() as world:
+        node = await world.start("a", follow=False)
+        gc.collect()
+        gc.disable()
+        try:
+            before = sum(isinstance(each, Write) for each in gc.get_objects())
+            for value in range(20):
+                await node.db.put("key", value)
+            await asyncio.sleep(10)
+            assert sum(isinstance(each, Write) for each in gc.get_objects()) <= before
+        finally:
+            gc.enable()

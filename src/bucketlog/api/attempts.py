@@ -1,5 +1,6 @@
 """The tries of one transaction: optimistic at first, then in turn with those that it collides with."""
 
+import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.turns import Turn, contended_key
-from bucketlog.errors import Conflict, Corrupt, InvalidInput, OutcomeUnknown
+from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
 
@@ -25,7 +26,7 @@ class TransactionRuns:
         self._checkout = checkout
         self._save = save
         self._message = message
-        self._give_up_at = checkout.env.now() + 0.9 * checkout.timeout_s  # leaving the queue takes a commit too
+        self._left_s = checkout.env.patience(0.9 * checkout.timeout_s)  # leaving the queue takes a commit too
         self._conflicts = 0
         self._turn: Turn | None = None
 
@@ -33,6 +34,7 @@ class TransactionRuns:
         # Only the first try needs to ask the bucket: a refusal, or a turn, leaves the copy just confirmed.
         max_staleness: float | None = 0
         was_repaired = False
+        await self._checkout.settle_doubts()
         try:
             while True:
                 try:
@@ -43,19 +45,19 @@ class TransactionRuns:
                         raise
                     was_repaired = True
                 max_staleness = None
-        except Exception:
+        except (Exception, asyncio.CancelledError, KeyboardInterrupt):
             await self._leave_queue()
             raise
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
-        began_at = self._checkout.env.now()
+        began_at = self._checkout.env.work_time()
         transaction = Transaction(View(view, self._checkout.note_damage), self._checkout)
         if inspect.isawaitable(value := function(transaction)):
             value = await value
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        run_s = self._checkout.env.now() - began_at
+        run_s = self._checkout.env.work_time() - began_at
         request, turn = await transaction._request(self._message), self._turn
         if not request.writes.keys:
             await self._leave_queue()
@@ -70,7 +72,7 @@ class TransactionRuns:
             return Transacted(saved.commit, saved.lineage, value, transaction.commit)
         except Conflict as conflict:
             self._conflicts += 1
-            if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and self._checkout.env.now() >= self._give_up_at:
+            if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and not (turn.left_s if turn else self._left_s)():
                 raise
             if conflict.key is None or self._conflicts < _CONFLICTS_BEFORE_QUEUEING:
                 return None
@@ -83,9 +85,9 @@ class TransactionRuns:
         return None
 
     async def _queue_for(self, key: bytes) -> None:
-        self._turn = Turn(self._checkout, key)
+        self._turn = Turn(self._checkout, key, self._left_s)
         with self._queueing():
-            if not await self._turn.take(self._give_up_at):
+            if not await self._turn.take():
                 raise Conflict(
                     f"Other transactions kept {show_key(key)!r} busy until the timeout, so nothing was written.",
                     show_key(key),
@@ -96,6 +98,8 @@ class TransactionRuns:
         try:
             yield
         except OutcomeUnknown as error:  # its id is the ticket's: `outcome` would call the transaction saved
+            if isinstance(error.__cause__, DiskError):
+                raise error.__cause__ from None
             raise self._checkout.client.unavailable("queue for a contended key, so nothing was written") from error
 
     async def _leave_queue(self) -> None:

@@ -7,7 +7,7 @@ import atexit
 import os
 import weakref
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
@@ -23,6 +23,7 @@ from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import PendingRead, Scan, View, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView
+from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import fenced_by
 from bucketlog.leases.grants import DEFAULT_TTL_S
@@ -30,7 +31,7 @@ from bucketlog.protocol.documents import encode_key
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
-    from bucketlog.leases import holder
+    from bucketlog.leases.regaining import Holding
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -95,6 +96,7 @@ class Writes(_Blocking):
 
     put = _blocking(AsyncWrites.put)
     delete = _blocking(AsyncWrites.delete)
+    delete_prefix = _blocking(AsyncWrites.delete_prefix)
     patch = _blocking(AsyncWrites.patch)
     add = _blocking(AsyncWrites.add)
     commit = _blocking(AsyncWrites.commit)
@@ -110,9 +112,20 @@ class Writes(_Blocking):
 class Lease(Held, Writes):
     """Its writes are saved only while the lease is held, whichever thread makes them."""
 
+    _inner: AsyncLease
+
     def __init__(self, inner: AsyncLease, thread: LoopThread) -> None:
         super().__init__(inner, thread)
-        self._lease = inner._lease
+        self._lease, self._generation = inner._lease, inner._generation
+
+    @_documented_as(Held.check)
+    def check(self) -> None:
+        try:
+            self._lease.check()
+        except LeaseLost:
+            with suppress(Error):  # also if this thread cannot wait, as after a fork
+                self._thread.run(self._inner.held())
+            super().check()
 
 
 @_documented_as(AsyncJobLedger)
@@ -123,6 +136,7 @@ class JobLedger(_Blocking):
     wait = _blocking(AsyncJobLedger.wait)
     cancel = _blocking(AsyncJobLedger.cancel)
     retry = _blocking(AsyncJobLedger.retry)
+    delete = _blocking(AsyncJobLedger.delete)
     cancel_many = _blocking(AsyncJobLedger.cancel_many)
     retry_many = _blocking(AsyncJobLedger.retry_many)
     logs = _blocking(AsyncJobLedger.logs)
@@ -173,7 +187,9 @@ class Database(Writes):
     revert = _blocking(AsyncDatabase.revert)
     get_at = _blocking(AsyncDatabase.get_at)
     leases = _blocking(AsyncDatabase.leases)
+    break_lease = _blocking(AsyncDatabase.break_lease)
     work = _blocking(AsyncDatabase.work)
+    apply = _blocking(AsyncDatabase.apply)
     import_file = _blocking(AsyncDatabase.import_file)
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
@@ -183,6 +199,7 @@ class Database(Writes):
     rewind = _blocking(AsyncDatabase.rewind)
     backup = _blocking(AsyncDatabase.backup)
     move = _blocking(AsyncDatabase.move)
+    upgrade = _blocking(AsyncDatabase.upgrade)
     keep_up = _blocking(AsyncDatabase.keep_up)
 
     @_documented_as(AsyncDatabase.close)
@@ -218,9 +235,9 @@ class Database(Writes):
     @_documented_as(AsyncDatabase.lease)
     def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> Iterator[Lease]:
         checkout = self._inner._checkout
-        granted: list[holder.HeldLease] = []  # a signal may come between the grant and this thread's hearing of it
+        granted: list[Holding] = []  # a signal may come between the grant and this thread's hearing of it
 
-        async def acquire() -> holder.HeldLease:
+        async def acquire() -> Holding:
             granted.append(lease := await self._inner._acquire(name, ttl, wait))
             return lease
 

@@ -14,8 +14,6 @@ from functools import partial
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, cast
 
-from msgspec.structs import replace
-
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, open_grants, wait_s
 from bucketlog.api.results import (
@@ -28,6 +26,7 @@ from bucketlog.api.results import (
     Saved,
     Status,
     SyncState,
+    Upgrade,
     epoch_seconds,
 )
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
@@ -36,7 +35,7 @@ from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, Asy
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LocalView, Polling, is_at, kept_copies, naming_writes
+from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
 from bucketlog.errors import Corrupt, Diverged, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
@@ -50,18 +49,19 @@ from bucketlog.protocol.documents import (
     require_limit,
     require_message,
 )
+from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
-from bucketlog.protocol.places import home_of
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
-from bucketlog.tasks import Progress, retrieve_failure, run_all, stop
+from bucketlog.tasks import Progress, call_on, retrieve_failure, run_all, stop
 
 if TYPE_CHECKING:
     from bucketlog.history.archive import Archive
     from bucketlog.history.past import Past
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
     from bucketlog.jobs.model import WorkControl, WorkEvent, WorkReport
-    from bucketlog.leases import holder
+    from bucketlog.jobs.steering import SettingChange
+    from bucketlog.leases.regaining import Holding
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _MOST_POLLS_PER_S = 1_000_000
@@ -73,8 +73,9 @@ class AsyncDatabase(AsyncWrites):
     Use it from the event loop that opened it.
     """
 
-    def __init__(self, checkout: Checkout, max_staleness: float | None, follow: bool) -> None:
+    def __init__(self, checkout: Checkout, max_staleness: float | None, follow: bool, opened_at: Path) -> None:
         super().__init__(checkout, max_staleness)
+        self._opened_at = opened_at  # in or below the workspace
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
         self._archive: Archive | None = None
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
@@ -146,9 +147,9 @@ class AsyncDatabase(AsyncWrites):
         if to is not None:
             require_commit_number(to, "commit to wait for")
         position = await checkout.sync()
-        give_up_at = checkout.env.now() + checkout.timeout_s
+        left_s = checkout.env.patience(checkout.timeout_s)
         while to is not None and position.commit < to:
-            if (remaining_s := give_up_at - checkout.env.now()) <= 0:
+            if not (remaining_s := left_s()):
                 raise Unavailable(
                     f"Commit {to} did not arrive within {checkout.timeout_s:g} s; this checkout is at commit "
                     f"{position.commit}. Check the number, or wait longer with a larger timeout."
@@ -162,18 +163,20 @@ class AsyncDatabase(AsyncWrites):
 
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
+        from bucketlog.jobs.ages import Ages
+
         checkout = self._checkout
         state: SyncState = "offline"
         bucket = problem = copy_of = None
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
-                if (home := home_of(head.index)) and not await is_at(checkout.client, home):
+                if home := await original_of(checkout.client, head.index.home):
                     copy_of = home.url
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
-        held = await checkout.read(lambda view: view.status, None)
+        held, ages = await checkout.read(lambda view: (view.status, Ages.of(checkout, view)), None)
         return Status(
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
@@ -188,6 +191,7 @@ class AsyncDatabase(AsyncWrites):
             bucket=bucket,
             kept_copies=list(map(str, kept_copies(checkout.folder))),
             copy_of=copy_of,
+            **ages._asdict(),
         )
 
     @property
@@ -274,15 +278,17 @@ class AsyncDatabase(AsyncWrites):
     ) -> Reverted:
         """Undo what one commit or import did to users' records, as a new commit.
 
-        If any of its keys have been changed since, it raises a `Conflict` with those `keys`, unless `skip_changed`
+        If any of its keys have been written since, it raises a `Conflict` with those `keys`, unless `skip_changed`
         leaves them as they are. What is too much for one commit takes several.
         """
         from bucketlog.history.revert import Revert
+        from bucketlog.jobs.listing import submitted_in
 
         require_commit_number(commit, "commit to revert")
         require_message(message)
         with naming_writes():
-            return await Revert(self._checkout, commit, skip_changed, message, self._fences()).run(dry_run)
+            revert = Revert(self._checkout, commit, skip_changed, message, self._fences())
+            return await revert.run(dry_run, submitted_in)
 
     async def _past(self, commit: int) -> Past:
         from bucketlog.history.archive import Archive
@@ -323,9 +329,22 @@ class AsyncDatabase(AsyncWrites):
         """
         return fenced_by(self._checkout, None)
 
-    async def leases(self) -> list[LeaseInfo]:
-        """The open grants at a current commit, in order of kind and name."""
-        return await open_grants(self._checkout)
+    async def leases(self, *, offline: bool = False) -> list[LeaseInfo]:
+        """The open grants at a current commit, or `offline` in the local copy, in order of kind and name."""
+        return await open_grants(self._checkout, offline)
+
+    async def break_lease(self, name: str, *, generation: int | None = None, message: str = "") -> LeaseInfo | None:
+        """Commit that the holder may save nothing more, and stop its renewals. The lease is free a TTL later.
+
+        None if nobody holds it, or if it does not have that `generation`.
+        """
+        from bucketlog.leases.breaking import break_lease
+
+        require_message(message)
+        if generation is not None:
+            require_commit_number(generation, "generation")
+        broken = await break_lease(self._checkout, user_lease(name), generation, message, self._fences())
+        return LeaseInfo.of(broken) if broken else None
 
     async def run_locked(
         self, name: str, command: Sequence[str], ttl: float = DEFAULT_TTL_S, wait: float | None = None
@@ -335,11 +354,13 @@ class AsyncDatabase(AsyncWrites):
 
         return await run_locked(self._checkout, user_lease(name), command, ttl, wait_s(wait))
 
-    async def _acquire(self, name: str, ttl: float, wait: float | None) -> holder.HeldLease:
+    async def _acquire(self, name: str, ttl: float, wait: float | None) -> Holding:
         from bucketlog.leases.acquire import acquire
+        from bucketlog.leases.regaining import kept_through_outages
 
         checkout = self._checkout
-        return await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
+        lease = await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
+        return kept_through_outages(checkout, lease)
 
     @property
     def jobs(self) -> AsyncJobLedger:
@@ -349,7 +370,7 @@ class AsyncDatabase(AsyncWrites):
     @property
     def schedules(self) -> AsyncScheduleBook:
         """The schedules that the store holds."""
-        return AsyncScheduleBook(self)
+        return AsyncScheduleBook(self, self._opened_at)
 
     @property
     def runners(self) -> AsyncRunners:
@@ -361,6 +382,24 @@ class AsyncDatabase(AsyncWrites):
         """The queues of jobs."""
         return AsyncQueues(self)
 
+    async def apply(
+        self,
+        functions: Mapping[str, JobFunction | JobDefinition] | None = None,
+        *,
+        config: str | os.PathLike[str] | None = None,
+        prune: bool = False,
+        dry_run: bool = False,
+    ) -> list[SettingChange]:
+        """Give the store the schedules, limits and queues that `work` would find with these `functions` and `config`.
+
+        Those of a job that they do not define are removed only with `prune`.
+        """
+        from bucketlog.jobs.definitions import find_definitions
+        from bucketlog.jobs.steering import apply
+
+        definitions = find_definitions(self._checkout.folder.parent, self._opened_at, config, functions)
+        return await apply(self._checkout, definitions, prune, dry_run)
+
     async def work(
         self,
         functions: Mapping[str, JobFunction | JobDefinition] | None = None,
@@ -368,6 +407,7 @@ class AsyncDatabase(AsyncWrites):
         concurrency: int = 1,
         ttl: float = DEFAULT_TTL_S,
         until_idle: bool = False,
+        max_jobs: int | None = None,
         queues: Iterable[str] | None = None,
         config: str | os.PathLike[str] | None = None,
         control: WorkControl | None = None,
@@ -375,20 +415,22 @@ class AsyncDatabase(AsyncWrites):
     ) -> WorkReport:
         """Run the jobs that `functions` and `config`, or the workspace's bucketlog.toml, define.
 
-        It goes on until `control` ends it or, with `until_idle`, no job is running anywhere and none that it could do
-        is pending. Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
+        It goes on until `control` ends it, or the `max_jobs` that it may claim have ended, or, with `until_idle`, no
+        job of its queues is running and none that it could do is pending.
+        Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
         """
+        from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.runner import work
 
         return await work(
             self._checkout,
-            functions or {},
+            find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
             async_in_threads=self._owns_loop,
             concurrency=concurrency,
             ttl=ttl,
             until_idle=until_idle,
+            max_jobs=max_jobs,
             queues=queues,
-            config=config,
             control=control,
             on_event=on_event,
         )
@@ -401,6 +443,7 @@ class AsyncDatabase(AsyncWrites):
         format: str | None = None,
         *,
         key: str | None = None,
+        header: bool = True,
         types: Mapping[str, str] | None = None,
         prefix: str = "",
         encoding: str | None = None,
@@ -414,6 +457,7 @@ class AsyncDatabase(AsyncWrites):
         `key` names the column or field that holds the keys, and `prefix` goes before each. `types` makes columns
         "int", "float", "number", "bool" or "json". `encoding` is UTF-8 unless given, and `quoting` may be "double" or
         "none". A repeated key is refused, unless `duplicates` is "last", which keeps the last record of each.
+        With `header=False` the first row is a record too, and the columns are "column_1", "column_2" and so on.
         `progress(step, done, total)` may be called on any thread; a total of 0 is unknown.
         """
         from bucketlog.transfer.importer import Importer
@@ -421,7 +465,7 @@ class AsyncDatabase(AsyncWrites):
 
         require_message(message)
         format = format_of(file, key) if format is None else format
-        options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates)
+        options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates, header)
         importer = Importer(self._checkout, file, options, progress)
         with naming_writes():  # it may be interrupted as it tidies up after its commit
             reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
@@ -440,6 +484,8 @@ class AsyncDatabase(AsyncWrites):
 
         checkout = self._checkout
         try:
+            if at is None and self._max_staleness:
+                await checkout.sync()
             scan = await self.scan(prefix, at=at)
         except Diverged:
             if self._max_staleness is not None or at is not None:
@@ -479,6 +525,8 @@ class AsyncDatabase(AsyncWrites):
         elif not is_number(keep_history) or not 0 <= keep_history < math.inf:
             raise InvalidInput(f"`keep_history` must be a number of seconds, 0 or more, not {keep_history!r}.")
         self._forget_past()
+        if remember and not dry_run:
+            await self._checkout.settle_doubts()
         return await collect(
             self._checkout,
             dry_run=dry_run,
@@ -490,6 +538,8 @@ class AsyncDatabase(AsyncWrites):
 
     async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
         """Commit how many polls a second all the store's machines may send together. None goes back to the default."""
+        from bucketlog.maintenance.census import MARKERS, counted
+
         if polls_per_s is not None and not (is_number(polls_per_s) and 1 <= polls_per_s <= _MOST_POLLS_PER_S):
             raise InvalidInput(
                 f"The budget must be from 1 to {_MOST_POLLS_PER_S:,} polls a second, not {polls_per_s!r}."
@@ -497,8 +547,12 @@ class AsyncDatabase(AsyncWrites):
         budget = polls_per_s and float(polls_per_s)
         message = f"Set the poll budget to {f'{budget:,g} a second' if budget else 'the default'}"
 
+        client = self._checkout.client
+        markers = [entry.key for entry in await client.listing(MARKERS)]  # so that the new budget bites at once
+
         def plan(view: LocalView) -> Request:
-            return replace(Polling.of(view), budget=budget).replacing(view, message)
+            polling = counted(Polling(budget), markers, client.time(), client.env.tuning)
+            return polling.replacing(view, message)
 
         return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
 
@@ -547,13 +601,37 @@ class AsyncDatabase(AsyncWrites):
     ) -> Move:
         """Make `url` the store's only live place, and leave a forwarding address. The arguments are as in `backup`.
 
-        Checkouts follow by themselves, unless it is on another server. After `Unfinished`, call it again.
+        Checkouts follow by themselves, unless it is on another server, when running jobs make it raise `Conflict`.
+        After `Unfinished`, call it again.
         """
         from bucketlog.copies.move import move
 
         require_message(message)
         async with client_at(self._checkout, url, endpoint, profile) as to:
             return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
+
+    async def upgrade(
+        self,
+        *,
+        dry_run: bool = False,
+        force: bool = False,
+        wait: float | None = None,
+        on_wait: Callable[[list[LeaseInfo]], object] | None = None,
+    ) -> Upgrade:
+        """Take the store to this release's format, after which older releases stop. It is safe to repeat.
+
+        It waits until no lease is held and no job is running, and calls `on_wait` with the holders at each look.
+        After `wait` seconds it raises `LeaseHeld`. With `force` it does not wait, and they lose their leases.
+        """
+        from bucketlog.jobs.schedules import unapplied_names
+        from bucketlog.maintenance.upgrade import Upgrader
+
+        upgrader, limit_s, tell = Upgrader(self._checkout), wait_s(wait), on_wait or len
+        at = (head := await upgrader.look()).position
+        if not dry_run:
+            at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
+        holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
+        return Upgrade(self._checkout.bucket.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run)
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
         """Do the merging, snapshot and collection that are due, and name those that were done.
@@ -596,11 +674,7 @@ def when_dropped(
         _closing.add(task := loop.create_task(close()))
         task.add_done_callback(_closing.discard)
 
-    def dropped() -> None:
-        with suppress(RuntimeError):  # the loop has ended, and the polling with it
-            loop.call_soon_threadsafe(start)
-
-    finalizer = weakref.finalize(owner, dropped)
+    finalizer = weakref.finalize(owner, call_on, loop, start)
     finalizer.atexit = False
     return finalizer.detach
 

@@ -12,7 +12,7 @@ from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView, naming_writes
-from bucketlog.errors import InvalidInput
+from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
 from bucketlog.protocol.proposals import Request
@@ -55,41 +55,54 @@ class AsyncJobLedger:
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
         jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
         [id] = jobs
+        await checkout.settle_doubts()
         request = await submissions.dated_addition(checkout, jobs, self._database._max_staleness or 0)
 
         def plan(view: LocalView) -> Request | None:
             nonlocal request
-            request = submissions.adding(view, jobs)
-            return replace(request, message=f"submit job {id}") if request.expect else None
+            request = submissions.adding(view, jobs, checkout.client.clock.latest())
+            return replace(request, message=f"submit job {id}") if request.writes.keys else None
 
-        if request.expect and (saved := await checkout.update(plan, ambient_fences(checkout), max_staleness_s=None)):
+        if request.writes.keys and (
+            saved := await checkout.update(plan, ambient_fences(checkout), max_staleness_s=None)
+        ):
             written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
             entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
             return replace(entry.show(checkout.client.time()), created=True)
         # It may be pruned between the two reads.
-        return await self._load(id) or await self.submit(
+        return await self._load(id, max_staleness=0) or await self.submit(
             name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
         )
 
     async def list(
-        self, state: str | None = None, name: str | None = None, limit: int | None = None
+        self,
+        state: str | None = None,
+        name: str | None = None,
+        limit: int | None = None,
+        *,
+        id_prefix: str | None = None,
     ) -> builtins.list[Job]:
         """Oldest first. A limit keeps the newest."""
         from bucketlog.jobs.listing import list_jobs, read_whole_ledger
+        from bucketlog.jobs.model import require_id_prefix
         from bucketlog.jobs.queues import Survey
 
         checkout = self._database._checkout
         require_limit(limit)
+        start = require_id_prefix(id_prefix)
 
         def listing(view: LocalView) -> builtins.list[Job]:
             now = checkout.client.time()
-            return [*map(Survey(view, now).explained, list_jobs(view, state, name, limit, now))]
+            return [*map(Survey(view, now).explained, list_jobs(view, state, name, limit, now, start))]
 
         return await read_whole_ledger(checkout, listing, self._database._max_staleness)
 
     async def show(self, id: str) -> Job | None:
-        """None if the ledger does not hold it. Attempts have their output if it is shared, or if they ran here."""
-        return await self._in_full(await self._load(id))
+        """None if the ledger does not hold it now. Attempts have their output if it is shared, or if they ran here."""
+        job = await self._load(id, self._database._max_staleness)
+        if job is None and self._database._max_staleness:  # a teammate may have just submitted it
+            job = await self._load(id, max_staleness=0)
+        return await self._in_full(job)
 
     def logs(self, id: str, *, follow: bool = False) -> AsyncListing[Output]:
         """What its attempts printed: all of it if their definition shares it, and else the end of those that ran here.
@@ -99,7 +112,7 @@ class AsyncJobLedger:
         from bucketlog.jobs.model import require_id
         from bucketlog.jobs.transcript import OutputReader
 
-        reader = OutputReader(self._database._checkout, partial(self._load, require_id(id), is_current=True), follow)
+        reader = OutputReader(self._database._checkout, partial(self._load, require_id(id), max_staleness=0), follow)
         return AsyncListing(self._database, reader.next_batch, None)
 
     async def _in_full(self, job: Job | None) -> Job | None:
@@ -112,14 +125,12 @@ class AsyncJobLedger:
         explained = await checkout.read(lambda view: Survey(view, checkout.client.time()).explained(job), None)
         return await with_output(checkout, explained)
 
-    async def _load(self, id: str, is_current: bool = False) -> Job | None:
+    async def _load(self, id: str, max_staleness: float | None) -> Job | None:
         from bucketlog.jobs import ledger, model
 
         checkout = self._database._checkout
         model.require_id(id)
-        entry = await checkout.read(
-            lambda view: ledger.load(view, id), 0 if is_current else self._database._max_staleness
-        )
+        entry = await checkout.read(lambda view: ledger.load(view, id), max_staleness)
         return entry.show(checkout.client.time()) if entry else None
 
     async def wait(self, id: str, timeout: float | None = None) -> Job | None:
@@ -129,8 +140,8 @@ class AsyncJobLedger:
         checkout = self._database._checkout
         if timeout is not None:
             model.require_number(timeout, "timeout", 0, model.MAX_WAIT_S)
-        give_up_at = checkout.env.now() + (model.MAX_WAIT_S if timeout is None else timeout)
-        return await self._in_full(await self._wait_until(id, lambda job: job.has_ended, give_up_at))
+        left_s = checkout.env.wait(model.MAX_WAIT_S if timeout is None else timeout)
+        return await self._in_full(await self._wait_until(id, lambda job: job.has_ended, left_s))
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""
@@ -142,10 +153,35 @@ class AsyncJobLedger:
         """Make a failed, lost or cancelled job pending again."""
         from bucketlog.jobs.manage import retry
 
-        checkout = self._database._checkout
-        give_up_at = checkout.env.now() + checkout.timeout_s
-        await self._wait_until(id, lambda job: job.state != "cancelled" or not _is_stopping(job), give_up_at)
+        await self._wait_while_stopping(id)
         return await self._change(id, retry)
+
+    async def delete(self, id: str, *, dry_run: bool = False) -> bool:
+        """Remove a job that has ended, with its arguments and output. False if the ledger does not hold it.
+
+        The history keeps its arguments until that is collected. After `Unfinished`, call it again.
+        """
+        from bucketlog.jobs import manage, model, output
+
+        checkout = self._database._checkout
+        model.require_id(id)
+
+        def plan(view: LocalView) -> Request | None:
+            return manage.changing(view, manage.delete, [id], checkout.client.clock.latest())
+
+        if dry_run:
+            return await checkout.read(plan, 0) is not None
+        await self._wait_while_stopping(id)
+        with naming_writes():
+            saved = await checkout.update(plan, ambient_fences(checkout))
+            try:
+                await output.erase(checkout, id)  # even of an absent job, in case an earlier call got no further
+            except Error as error:
+                raise Unfinished(
+                    f"The ledger does not hold the job {id!r} now, but its output may remain. {error} "
+                    "Delete it again to finish."
+                ) from error
+        return saved is not None
 
     async def cancel_many(
         self,
@@ -153,15 +189,17 @@ class AsyncJobLedger:
         name: str | None = None,
         since: float | datetime | None = None,
         *,
+        id_prefix: str | None = None,
         dry_run: bool = False,
     ) -> builtins.list[Job]:
-        """Cancel the pending and running jobs, or those in `state`, that match. Gives those that it changed.
+        """Cancel the jobs that match, and give those that it changed.
 
+        With no `state`, it takes those that are pending, running, or cancelled by a dependency.
         `since` is Unix seconds or a datetime, and keeps the jobs that were submitted, started or ended from then on.
         """
         from bucketlog.jobs.manage import cancel
 
-        return await self._change_many(cancel, state, name, since, dry_run)
+        return await self._change_many(cancel, state, name, since, id_prefix, dry_run)
 
     async def retry_many(
         self,
@@ -169,33 +207,61 @@ class AsyncJobLedger:
         name: str | None = None,
         since: float | datetime | None = None,
         *,
+        id_prefix: str | None = None,
         dry_run: bool = False,
     ) -> builtins.list[Job]:
         """Like `cancel_many`. With no `state`, it takes jobs that are failed, lost, or cancelled by a dependency."""
         from bucketlog.jobs.manage import retry
 
-        return await self._change_many(retry, state, name, since, dry_run)
+        return await self._change_many(retry, state, name, since, id_prefix, dry_run)
 
     async def _change_many(
-        self, change: JobEdit, state: str | None, name: str | None, since: float | datetime | None, dry_run: bool
+        self,
+        change: JobEdit,
+        state: str | None,
+        name: str | None,
+        since: float | datetime | None,
+        id_prefix: str | None,
+        dry_run: bool,
     ) -> builtins.list[Job]:
         from bucketlog.jobs.manage import Selection, change_many
+        from bucketlog.jobs.model import require_id_prefix
 
-        if (state, name, since) == (None, None, None):
-            raise InvalidInput("Say which jobs: give a state, a name, or a time since which they were active.")
-        selection = Selection(state, name, epoch_seconds(since, "since", -math.inf))
+        if (state, name, since, id_prefix) == (None,) * 4:
+            raise InvalidInput(
+                "Say which jobs: give a state, a name, an id prefix, or a time since which they were active."
+            )
+        selection = Selection(state, name, epoch_seconds(since, "since", -math.inf), require_id_prefix(id_prefix))
+        if not dry_run:
+            await self._database._checkout.settle_doubts()
         with naming_writes():
             return await change_many(self._database._checkout, change, selection, dry_run)
 
-    async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], give_up_at: float) -> Job | None:
+    async def _wait_while_stopping(self, id: str) -> None:
+        checkout = self._database._checkout
+        await checkout.settle_doubts()
+        left_s = checkout.env.wait(checkout.timeout_s)
+        await self._wait_until(id, lambda job: job.state != "cancelled" or not _is_stopping(job), left_s)
+
+    async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], left_s: Callable[[], float]) -> Job | None:
+        from bucketlog.history.sieve import Sieve
+        from bucketlog.jobs import keys
+
         checkout = self._database._checkout
         position = await checkout.sync()
-        while (job := await self._load(id)) and not is_ready(job) and checkout.env.now() < give_up_at:
-            position = await checkout.wait_for_round(position.round, give_up_at - checkout.env.now())
+        while (
+            (job := await self._load(id, self._database._max_staleness))
+            and not is_ready(job)
+            and (remaining_s := left_s())
+        ):
+            records = keys.job_key(id), keys.running_key(id), keys.grant_key(id)
+            with Sieve.of(checkout).sleeping(records, position) as sleeper:
+                await sleeper.woken.wait(remaining_s)
+            position = await checkout.wait_for_round(sleeper.passed.round, left_s())
         return job
 
     async def _change(self, id: str, change: JobEdit) -> Job | None:
-        from bucketlog.jobs import ledger, model
+        from bucketlog.jobs import model
         from bucketlog.jobs.manage import changing
 
         checkout = self._database._checkout
@@ -204,8 +270,7 @@ class AsyncJobLedger:
         now = checkout.client.clock.latest
         with naming_writes():
             await checkout.update(lambda view: changing(view, change, [id], now()), ambient_fences(checkout))
-            entry = await checkout.read(lambda view: ledger.load(view, id), None)
-        return entry.show(checkout.client.time()) if entry else None
+            return await self._load(id, max_staleness=None)
 
 
 def _is_stopping(job: Job) -> bool:

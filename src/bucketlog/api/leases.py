@@ -9,27 +9,28 @@ from typing import TYPE_CHECKING
 from bucketlog.api.results import LeaseInfo
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import InvalidInput
+from bucketlog.errors import InvalidInput, LeaseLost
+from bucketlog.leases import grants
 from bucketlog.leases.fences import own_fences
-from bucketlog.leases.grants import USER_LEASES, has_open_grants
 from bucketlog.protocol.documents import is_number
 
 if TYPE_CHECKING:
-    from bucketlog.leases import holder
+    from bucketlog.leases.regaining import Holding
 
 
 class Held:
-    _lease: holder.HeldLease
+    _lease: Holding
+    _generation: int  # the first, if a job has regained it since
 
     @property
     def name(self) -> str:
         """The name that it was asked for by."""
-        return self._lease.name.removeprefix(USER_LEASES)
+        return self._lease.name.removeprefix(grants.USER_LEASES)
 
     @property
     def generation(self) -> int:
         """The commit that granted the lease. A later grant has a higher one, so it serves as a fencing token."""
-        return self._lease.generation
+        return self._generation
 
     @property
     def ttl(self) -> float:
@@ -42,16 +43,26 @@ class Held:
         return self._lease.is_lost
 
     def check(self) -> None:
-        """Raises `LeaseLost` once the lease has ended. It makes no request."""
-        self._lease.check()
+        """Raises `LeaseLost` once the lease has ended. In a job, a blocking one first waits out an outage."""
+        self._lease.check_for_good()
 
 
 class AsyncLease(Held, AsyncWrites):
     """Its writes are saved only while the lease is held, whichever task makes them."""
 
-    def __init__(self, checkout: Checkout, lease: holder.HeldLease) -> None:
+    def __init__(self, checkout: Checkout, lease: Holding) -> None:
         super().__init__(checkout, 0)
-        self._lease = lease
+        self._lease, self._generation = lease, lease.generation
+
+    async def held(self) -> None:
+        """Like `check`, but inside a job it first waits to learn whether a lease that has lapsed can be regained."""
+        while True:
+            generation = self._lease.generation
+            try:
+                return self._lease.check()
+            except LeaseLost:
+                if not await self._lease.goes_on_after(generation):
+                    raise
 
     async def lost(self) -> None:
         """Returns once the lease has ended."""
@@ -61,29 +72,19 @@ class AsyncLease(Held, AsyncWrites):
         return [self._lease, *(fence for fence in own_fences(self._checkout) if fence is not self._lease)]
 
 
-async def open_grants(checkout: Checkout) -> list[LeaseInfo]:
+async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:
     from bucketlog.leases.expiry import Observations, survey
 
-    if not await checkout.read(has_open_grants, 0):
+    if offline:
+        return [LeaseInfo.of(grant, None) for grant in await checkout.read(grants.open_grants, None)]
+    if not await checkout.read(grants.has_open_grants, 0):
         return []
     observations = Observations(checkout)
     observations.load()
     found = await survey(checkout, observations)
     observations.save(found.view)
     revoked = {grant.token for grant in found.seem_revoked}
-    return [
-        LeaseInfo(
-            name=grant.name.split("/", 1)[-1],
-            kind=grant.name.split("/", 1)[0],
-            generation=grant.generation,
-            holder=grant.holder,
-            pid=grant.pid,
-            ttl=grant.ttl_s,
-            granted_at=grant.granted_at,
-            state="abandoned" if grant.token in revoked or observations.time_left_s(grant) <= 0 else "held",
-        )
-        for grant in found.grants
-    ]
+    return [LeaseInfo.of(it, it.token in revoked or observations.time_left_s(it) <= 0) for it in found.grants]
 
 
 def wait_s(wait: object) -> float:

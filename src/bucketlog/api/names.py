@@ -12,6 +12,7 @@ from bucketlog.api.results import Record as Record
 from bucketlog.api.results import Saved as Saved
 from bucketlog.api.results import Status as Status
 from bucketlog.api.results import Transacted as Transacted
+from bucketlog.api.results import Upgrade as Upgrade
 from bucketlog.api.transactions import Transaction as Transaction
 from bucketlog.api.views import Scan as Scan
 from bucketlog.api.views import View as View
@@ -26,6 +27,7 @@ from bucketlog.errors import InvalidInput as InvalidInput
 from bucketlog.errors import JoinRefused as JoinRefused
 from bucketlog.errors import LeaseHeld as LeaseHeld
 from bucketlog.errors import LeaseLost as LeaseLost
+from bucketlog.errors import NeedsUpgrade as NeedsUpgrade
 from bucketlog.errors import NotLive as NotLive
 from bucketlog.errors import NotRestored as NotRestored
 from bucketlog.errors import OutcomeUnknown as OutcomeUnknown
@@ -57,6 +59,8 @@ if TYPE_CHECKING:
     from bucketlog.jobs.model import WorkReport as WorkReport
     from bucketlog.jobs.schedule_changes import Schedule as Schedule
     from bucketlog.jobs.schedule_changes import ScheduleChange as ScheduleChange
+    from bucketlog.jobs.steering import Limit as Limit
+    from bucketlog.jobs.steering import SettingChange as SettingChange
 
 else:
     __all__ = [name for name, value in globals().items() if getattr(value, "__module__", "").startswith("bucketlog.")]
@@ -74,6 +78,8 @@ else:
         "WorkControl": "jobs.model",
         "Schedule": "jobs.schedule_changes",
         "ScheduleChange": "jobs.schedule_changes",
+        "Limit": "jobs.steering",
+        "SettingChange": "jobs.steering",
     }
 
     def load(name: str) -> object:

@@ -2,8 +2,8 @@
 
 import math
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
-from contextlib import asynccontextmanager, closing, nullcontext
+from collections.abc import Awaitable, Callable, Coroutine, Generator
+from contextlib import aclosing, closing, nullcontext
 from functools import wraps
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
@@ -32,7 +32,7 @@ Location = str | os.PathLike[str]
 
 async def init_async(
     url: str,
-    path: Location = ".",
+    path: Location | None = None,
     *,
     sse: str | None = None,
     sse_kms_key_id: str | None = None,
@@ -42,12 +42,12 @@ async def init_async(
 ) -> Position:
     """Create a store, and make `path` a checkout of it.
 
-    `sse` is the server-side encryption that every writer is to ask for: "AES256", or "aws:kms" with an optional key.
+    `sse` is the server-side encryption that every writer is to ask for: "AES256", or "aws:kms" with a key's ARN.
     """
     from bucketlog.checkout.join import create_store, join_store
 
     shadow_outer_checkout(folder := _folder(path))
-    async with _connected(_client(url, timeout, environment, bucket)) as client:
+    async with aclosing(_client(url, timeout, environment, bucket)) as client:
         if (traits := Traits(sse, sse_kms_key_id)).sse and isinstance(client.bucket, S3Bucket):
             client.bucket.traits.choose(traits)
         await create_store(client, folder)
@@ -60,7 +60,7 @@ async def init_async(
 
 async def join_async(
     url: str,
-    path: Location = ".",
+    path: Location | None = None,
     *,
     set_aside: bool = False,
     progress: Progress | None = None,
@@ -79,7 +79,7 @@ async def join_async(
     shadow_outer_checkout(folder := _folder(path))
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
-    async with _connected(_client(url, timeout, environment, bucket)) as client:
+    async with aclosing(_client(url, timeout, environment, bucket)) as client:
         joining = join_store(client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
         return Position.of(await joining)
 
@@ -102,7 +102,7 @@ class Opening:
 
 
 def open_async(
-    path: Location = ".",
+    path: Location | None = None,
     max_staleness: float | None = 5.0,
     *,
     follow: bool = True,
@@ -113,6 +113,7 @@ def open_async(
 ) -> Opening:
     """Open the checkout in or above `path`, and follow the log until it is closed, or nothing refers to it.
 
+    Without a `path`, this and the other calls here use BUCKETLOG_DIR, or else the current folder.
     Reads are local while the bucket has confirmed the copy within `max_staleness` seconds, and otherwise catch up
     first or raise. 0 makes every read current, and None allows offline reads. With `follow=False` it makes no request
     unasked: no polling and no upkeep. `poll_interval` is the seconds between polls, in place of the store's pace.
@@ -125,18 +126,18 @@ def open_async(
             require_positive(max_staleness, "max_staleness")
         if poll_interval is not None:
             require_positive(poll_interval, "poll_interval")
-        folder, membership = open_folder(path)
+        folder, membership = open_folder(opened_at := _located(path))
         client = _client(membership.url, timeout, environment, bucket)
         if isinstance(client.bucket, S3Bucket):
             client.bucket.traits.recall(folder)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
-        return AsyncDatabase(checkout, max_staleness, follow)
+        return AsyncDatabase(checkout, max_staleness, follow, opened_at)
 
     return Opening(start)
 
 
 async def recover_async(
-    path: Location = ".",
+    path: Location | None = None,
     *,
     to: str | None = None,
     endpoint: str | None = None,
@@ -153,7 +154,8 @@ async def recover_async(
     Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy.
 
     `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
-    `backup`. The old place is closed if it can be reached. `force` neither checks nor closes it.
+    `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
+    if the old place is live, and does not close it.
     """
     from bucketlog.resets.recovery import recover
 
@@ -203,14 +205,6 @@ def require_positive(number: object, name: str) -> None:
         raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
 
 
-@asynccontextmanager
-async def _connected(client: BucketClient) -> AsyncIterator[BucketClient]:
-    try:
-        yield client
-    finally:
-        await client.bucket.close()
-
-
 def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | None) -> BucketClient:
     require_positive(timeout, "timeout")
     env = env or Environment()
@@ -219,5 +213,9 @@ def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | 
     return BucketClient(bucket or S3Bucket(url, env), env, timeout)
 
 
-def _folder(path: Location) -> Path:
-    return Path(path).resolve() / FOLDER_NAME
+def _located(path: Location | None) -> Path:
+    return Path(os.environ.get("BUCKETLOG_DIR", "") if path is None else path).resolve()
+
+
+def _folder(path: Location | None) -> Path:
+    return _located(path) / FOLDER_NAME

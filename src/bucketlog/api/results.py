@@ -6,8 +6,9 @@ from typing import Any, Literal, Self
 
 from msgspec import Struct
 
-from bucketlog.checkout import Polling, uncounted_pace_s
+from bucketlog.checkout import Polling
 from bucketlog.errors import InvalidInput
+from bucketlog.leases.grants import Grant
 from bucketlog.protocol import position as log_position
 from bucketlog.protocol.documents import decode_value, is_number
 from bucketlog.protocol.frames import Decision
@@ -33,6 +34,10 @@ class Record(Struct, frozen=True, gc=False):
     def exists(self) -> bool:
         """False if no record had the key."""
         return self.version != 0
+
+    def __bool__(self) -> bool:
+        """Whether it exists, whatever its value."""
+        return self.exists
 
     def __await__(self) -> Generator[None, None, Self]:
         """Reads from a view or a transaction never wait, so async code may `await` them or not."""
@@ -119,7 +124,28 @@ class LeaseInfo(Struct, frozen=True):
     pid: int
     ttl: float
     granted_at: float  # Unix seconds, by the bucket's clock
-    state: Literal["held", "abandoned"]  # abandoned once this checkout has seen no renewal for the TTL
+    state: Literal["held", "abandoned", "broken", "unchecked"]  # abandoned once no renewal was seen for the TTL
+    broken_by: str | None = None
+
+    @classmethod
+    def of(cls, grant: Grant, is_abandoned: bool | None = False) -> "LeaseInfo":
+        kind, name = grant.name.split("/", 1)[0], grant.name.split("/", 1)[-1]
+        terms = grant.generation, grant.holder, grant.pid, grant.ttl_s, grant.granted_at
+        if is_abandoned or grant.broken_by is not None:
+            return cls(name, kind, *terms, "abandoned" if is_abandoned else "broken", grant.broken_by)
+        return cls(name, kind, *terms, "unchecked" if is_abandoned is None else "held")
+
+
+class Upgrade(Struct, frozen=True):
+    """What an upgrade found. The two formats are equal if there was nothing to do."""
+
+    url: str
+    from_format: int
+    to_format: int
+    commit: int  # that the store had reached at the end
+    holders: list[LeaseInfo]  # whom it stopped, or in a dry run, would wait for
+    stopped_schedules: list[str]  # the first release's, until `apply`
+    dry_run: bool
 
 
 class BucketStatus(Struct, frozen=True):
@@ -129,7 +155,7 @@ class BucketStatus(Struct, frozen=True):
     snapshot_bytes: int
     log_bytes: int  # after that snapshot
     oldest_commit: int  # that `get_at` and `rewind` can reach
-    combining: bool  # whether writers post to a combiner, rather than each replace `head`
+    combining: bool  # whether a combiner is landing the posts of several writers
     writers: int  # that the combiner has heard from lately
     poll_s: float  # how often a machine with an awake checkout asks for news
     history_s: float  # how much history the store keeps
@@ -141,13 +167,14 @@ class BucketStatus(Struct, frozen=True):
     @classmethod
     def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":
         index, newest = head.index, head.index.snapshots[-1]
-        pace_s = polling.pace_s(tuning) if polling.machines else uncounted_pace_s(index.poll_s, tuning)
+        mean_share = polling.shares / polling.machines if polling.shares else 1
+        pace_s = head.pace_ms / 1000 / mean_share or tuning.quickest_poll_s
         return cls(
             snapshot_commit=newest.commit,
             snapshot_bytes=newest.size,
             log_bytes=head.replay_bytes(),
             oldest_commit=index.snapshots[0].commit,
-            combining=bool(head.combining.combiner),
+            combining=head.combining.is_shared,
             writers=head.combining.crowd,
             poll_s=pace_s,
             history_s=index.history_s,
@@ -174,6 +201,12 @@ class Status(Struct, frozen=True):
     bucket: BucketStatus | None  # None unless the state is "current"
     kept_copies: list[str]  # of earlier states that were too old to compare with the log
     copy_of: str | None = None  # the store's URL, if this place is found to be only a copy or backup of it
+    # These are as of the last confirmation.
+    oldest_job: str | None = None  # the id of the one that has been running for longest
+    oldest_job_s: float = 0.0
+    oldest_lease: str | None = None  # other than a job's
+    oldest_lease_s: float = 0.0
+    overdue_schedules: dict[str, float] = {}  # for how long each has had a slot that no runner has submitted
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

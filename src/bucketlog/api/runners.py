@@ -32,6 +32,7 @@ class AsyncRunners:
 
         checkout = self._database._checkout
         require_label(name, "runner's name", MAX_ID_BYTES)
+        await checkout.settle_doubts()
         if runners := await checkout.read(lambda view: to_drain(view, name), 0):
             await checkout.commit(draining(runners, checkout.client.clock.latest()), ambient_fences(checkout))
         return runners

@@ -19,8 +19,9 @@ if TYPE_CHECKING:
 class AsyncScheduleBook:
     """Each job name has at most one schedule, which every runner follows."""
 
-    def __init__(self, database: AsyncWrites) -> None:
+    def __init__(self, database: AsyncWrites, opened_at: Path) -> None:
         self._database = database
+        self._opened_at = opened_at
 
     async def list(self) -> builtins.list[Schedule]:
         """In the order of their names."""
@@ -42,7 +43,7 @@ class AsyncScheduleBook:
 
         One whose job they do not define is removed only if it is in `names`, or with `prune`.
         """
-        from bucketlog.jobs.definitions import CONFIG_NAME, gather_definitions, read_config
+        from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.model import require_label
         from bucketlog.jobs.schedule_changes import change
 
@@ -50,8 +51,7 @@ class AsyncScheduleBook:
         if isinstance(names, str):
             raise InvalidInput(f"`names` must be a list, such as [{names!r}].")
         chosen = None if names is None else [require_label(name, "job name") for name in names]
-        path = checkout.folder.parent / CONFIG_NAME if config is None else Path(config).absolute()
-        jobs = gather_definitions(path, functions, must_exist=config is not None) if functions else read_config(path)
+        jobs = find_definitions(checkout.folder.parent, self._opened_at, config, functions)
         return await change(checkout, lambda plan: plan.applying(jobs, chosen, prune), "apply schedules", dry_run)
 
     async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:

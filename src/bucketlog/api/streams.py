@@ -65,11 +65,15 @@ class AsyncWatch(AsyncStream[Event]):
         after: "int | LogPosition | Task[LogPosition]",
     ) -> None:
         super().__init__(database)
-        self.commit: int | None = None
+        self._commit: int | None = None
         self._complete_through = 0  # once the batch has been handed out
         self._start = start
         self._after = after
         self._feed: Feed | None = None
+
+    @property
+    def commit(self) -> int | None:
+        return self._commit if self._feed is None else max(self._commit or 0, self._feed.slept_through)
 
     def __await__(self) -> Generator[Any, None, Self]:
         yield from self._started().__await__()
@@ -83,7 +87,8 @@ class AsyncWatch(AsyncStream[Event]):
     async def _started(self) -> "Feed":
         if self._feed is None:
             after = await asyncio.shield(self._after) if isinstance(self._after, Task) else self._after
-            self._feed, self.commit = self._start(after), after.commit if isinstance(after, LogPosition) else after
+            self._commit = after.commit if isinstance(after, LogPosition) else after
+            self._feed = self._start(after)
         return self._feed
 
     async def _next_batch(self) -> list[Event] | None:
@@ -91,15 +96,15 @@ class AsyncWatch(AsyncStream[Event]):
             return None
         events, self._complete_through = batch
         if not events:
-            self.commit = self._complete_through
+            self._commit = self._complete_through
         return events
 
     def _take(self) -> Event:
         event = super()._take()
         if not self._left:
-            self.commit = self._complete_through
+            self._commit = self._complete_through
         elif self._left[-1].commit != event.commit:
-            self.commit = event.commit
+            self._commit = event.commit
         return event
 
 

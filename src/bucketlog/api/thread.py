@@ -10,8 +10,12 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
+from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.checkout import CLOSED, naming_writes
 from bucketlog.errors import Error
+from bucketlog.job_clock import on_clock
+from bucketlog.leases.fences import borrowed_clock
+from bucketlog.tasks import call_on, stop
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -25,9 +29,9 @@ class LoopThread:
 
     def __init__(self) -> None:
         self.loop = asyncio.new_event_loop()
+        hold_during_forks(self.loop)
         self._pid = os.getpid()
         self._is_closed = False
-        self._is_running = True  # not `Thread.is_alive`, which stays false once a signal has interrupted it
         self._starting, self._closing = threading.RLock(), threading.RLock()  # a signal handler may call in
         self._ended = threading.Event()  # not `is_alive`, which stays false once a signal has interrupted it
         self._thread = threading.Thread(target=_run_loop, args=(self.loop, self._ended), name="bucketlog", daemon=True)
@@ -44,7 +48,7 @@ class LoopThread:
         return self._finish(call, start(partial(call.call_back, function)))
 
     def require_same_process(self) -> None:
-        """Neither the thread nor a SQLite connection survives a fork."""
+        """The thread does not survive a fork."""
         if os.getpid() != self._pid:
             raise Error("This database was opened before a fork. Open it again.")
 
@@ -58,7 +62,7 @@ class LoopThread:
 
         The caller's context goes along, and with it the leases that fence its writes.
         """
-        with naming_writes():
+        with naming_writes(), on_clock(borrowed_clock()):
             try:
                 self._start(call, work)
                 task = call.wait()
@@ -134,8 +138,7 @@ class _Call:
                 settling = partial(settle, answer.set_exception, RuntimeError(f"the function raised {error!r}"))
             except Exception as error:
                 settling = partial(settle, answer.set_exception, error)
-            with suppress(RuntimeError):  # the loop has closed
-                self._loop.call_soon_threadsafe(settling)
+            call_on(self._loop, settling)
 
         self._for_caller.put(on_callers_thread)
         return await answer
@@ -162,7 +165,7 @@ class _Call:
 def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
     """Call a blocking caller's function on its own thread, to its end even if it is async."""
     result = function(argument)
-    return asyncio.run(_await(result)) if inspect.iscoroutine(result) else result
+    return asyncio.run(result) if inspect.iscoroutine(result) else result
 
 
 def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
@@ -172,13 +175,6 @@ def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
         ended.set()
 
 
-async def _await(work: Awaitable[T]) -> T:
-    return await work
-
-
 async def _end_other_tasks() -> None:
-    others = asyncio.all_tasks() - {asyncio.current_task()}
-    for task in others:
-        task.cancel()
-    await asyncio.gather(*others, return_exceptions=True)
+    await stop(*asyncio.all_tasks() - {asyncio.current_task()})
     await asyncio.get_running_loop().shutdown_asyncgens()

@@ -68,19 +68,19 @@ class Transaction:
         end: str | None = None,
         reverse: bool = False,
         limit: int | None = None,
-    ) -> Iterator[Record]:
+    ) -> Scan:
         """The transaction conflicts with any change in the range, up to the last record that `limit` lets in."""
         low, high = documents.key_range(prefix, start, end)
         documents.require_limit(limit)
         if low >= high or limit == 0:
-            return iter(())
+            return Scan(iter(()), self.commit, self.lineage)
         unread, hidden, check = self._survey(low, high, reverse, limit)
         anchor = high if reverse else low, reverse
         if (known := self._ranges.get(anchor)) is None or check.start < known.start or check.end > known.end:
             self._ranges[anchor] = check
         stored = (row for row in self._rows(*unread, reverse) if row[0] not in hidden)
         rows = islice(heapq.merge(stored, self._own_rows(check, reverse, limit), reverse=reverse), limit)
-        return iter(Scan(_in_batches(rows), self.commit, self.lineage))
+        return Scan(_in_batches(rows), self.commit, self.lineage)
 
     def put(self, key: str, value: object) -> None:
         """Write a record when the transaction commits."""
@@ -101,7 +101,8 @@ class Transaction:
 
     def patch(self, key: str, fields: object) -> None:
         """Merge fields into a record, as `db.patch` does."""
-        self.put(key, decode_value(merge_patch(encode_value(self.get(key).value, key), encode_value(fields, key))))
+        patch = documents.encode_patch(key, fields)
+        self.put(key, decode_value(merge_patch(encode_value(self.get(key).value, key), patch)))
 
     def submit(
         self,
@@ -174,4 +175,5 @@ class Transaction:
         from bucketlog.jobs import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
-        return ledger.joined(request, submissions.adding(self._view._view, self._jobs))
+        latest = self._checkout.client.clock.latest()
+        return ledger.joined(request, submissions.adding(self._view._view, self._jobs, latest))

@@ -39,9 +39,15 @@ class Scan:
     def __init__(self, batches: Iterator[Columns], commit: int, lineage: str) -> None:
         self.commit = commit
         self.lineage = lineage
-        self._batches = _all_of([batch] for batch in batches)
+        first = next(batches, None)  # so that damage in a short range is met here, where the read can be retried
+        self._is_empty = not (first and first[0])
+        self._batches = _all_of([batch] for batch in chain([first] if first else [], batches))
         self._records = _all_of(map(partial(_records_of, commit, lineage), self._batches))
         self._until_pause = _RECORDS_BETWEEN_PAUSES
+
+    def __bool__(self) -> bool:
+        """Whether it found any record, however many have been read."""
+        return not self._is_empty
 
     def __iter__(self) -> Iterator[Record]:
         return self._records
@@ -123,9 +129,7 @@ class View:
     ) -> Scan:
         """The records whose keys have the prefix, from `start` up to but not including `end`."""
         require_limit(limit)
-        batches = self._batches(*key_range(prefix, start, end), reverse, limit)
-        first = next(batches, None)  # so that damage in a short range is met here, where the read can be retried
-        return Scan(chain([first] if first else [], batches), self.commit, self.lineage)
+        return Scan(self._batches(*key_range(prefix, start, end), reverse, limit), self.commit, self.lineage)
 
     def _batches(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> Iterator[Columns]:
         if start >= end:
@@ -183,6 +187,9 @@ class PendingRead(Generic[T]):
         if self._at is not None:
             return self._read_past(self._at).__await__()
         return self._database._checkout.read(self._read, self._database._max_staleness).__await__()
+
+    def __bool__(self) -> bool:
+        raise TypeError("This read has not been made yet: `await` it first.")
 
     async def __aenter__(self) -> T:
         return await self

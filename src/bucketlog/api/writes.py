@@ -5,10 +5,12 @@ from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
+from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
-from bucketlog.checkout import CLOSED, Checkout, Fence
+from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence
 from bucketlog.errors import Error, InvalidInput
+from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.frames import Verdict
@@ -43,6 +45,16 @@ class AsyncWrites:
     async def delete(self, key: str, *, if_version: int | None = None, message: str = "") -> Saved:
         """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
         return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
+
+    async def delete_prefix(
+        self, prefix: str, *, message: str = "", on_step: Callable[[Saved], object] | None = None
+    ) -> Saved:
+        """Delete every record under the prefix: in one commit if that can hold them, and otherwise in several.
+
+        `on_step` is given each commit but the last, with the count so far. After `Unfinished`, call it again.
+        """
+        whole = build_request(delete_prefix=[prefix], message=message)
+        return await delete_in_steps(self._checkout, self._save, whole, on_step)
 
     async def patch(self, key: str, fields: object, *, if_version: int | None = None, message: str = "") -> Saved:
         """Merge fields into a record, as RFC 7386 says: None removes one. Patches do not conflict with one another."""
@@ -104,7 +116,9 @@ class AsyncWrites:
 
         It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
-        return await TransactionRuns(self._checkout, self._save, message).run(function)
+        # Its reads must wait out an outage for as long as its commit would.
+        with on_clock(slowest(fence.clock for fence in self._fences() if isinstance(fence, BorrowedFence))):
+            return await TransactionRuns(self._checkout, self._save, message).run(function)
 
     async def outcome(self, id: str) -> Outcome:
         """Settle a write whose outcome was unknown. If it is still undecided, this cancels it."""

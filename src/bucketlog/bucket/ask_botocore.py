@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -16,30 +17,36 @@ _NONE_FOUND = (
 _TRANSIENT = (exceptions.ConnectionError, exceptions.HTTPClientError, exceptions.CredentialRetrievalError)
 _CACHED_PROVIDERS = "assume-role", "assume-role-with-web-identity", "sso"
 _METADATA_TRIES = "3"
+_STAMP = "BucketlogIdentity"
 
 
 class _Cache(JSONFileCache):  # type: ignore[misc]
-    """The AWS CLI's own, whose files only the user can read. One MFA code then serves both programs."""
+    """The AWS CLI's own, whose files only the user can read. One MFA code then serves both programs.
 
-    def __init__(self, is_trusted: bool) -> None:
+    It names a file for the role, whoever assumed that. So each is stamped, and without MFA only its like may use it.
+    """
+
+    def __init__(self, identity: str, is_trusted: Callable[[object], bool]) -> None:
         super().__init__(os.path.expanduser("~/.aws/cli/cache"))
-        self._is_trusted = is_trusted
+        self._identity, self._is_trusted = identity, is_trusted
 
     def __contains__(self, key: str) -> bool:
         with suppress(KeyError):  # also for a file that is half written
-            return self._is_trusted and bool(self[key])
+            return bool(entry := self[key]) and self._is_trusted(entry.get(_STAMP))
         return False
 
-    def __setitem__(self, key: str, value: object) -> None:
+    def __setitem__(self, key: str, value: dict[str, object]) -> None:
         with suppress(OSError):  # a container often has ~/.aws read-only
-            super().__setitem__(key, value)
+            super().__setitem__(key, value | {_STAMP: self._identity})
 
 
 class _Intercepted(BaseException):
     """Carries a request out of botocore, unsent."""
 
 
-def look_up(bucket: str, region: str | None, wants_settings: bool, wants_keys: bool, were_rejected: bool) -> object:
+def look_up(
+    bucket: str, region: str | None, wants_settings: bool, wants_keys: bool, were_rejected: bool, identity: str
+) -> object:
     found: dict[str, object] = {}
     session = botocore.session.Session()
     if os.environ.get("AWS_REGION"):  # the CLI reads this variable, but botocore does not
@@ -50,7 +57,7 @@ def look_up(bucket: str, region: str | None, wants_settings: bool, wants_keys: b
     except Exception as error:
         return {"problem": _explain(error), "code": "BadSettings"}
     try:
-        return found | (_keys(session, were_rejected) if wants_keys else {})
+        return found | (_keys(session, were_rejected, identity) if wants_keys else {})
     except Exception as error:
         return found | {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
 
@@ -73,11 +80,18 @@ def _route(session: Any, bucket: str, region: str | None) -> tuple[str, str, str
     return request.url.partition("?")[0], scope[2] if len(scope) > 4 else region, ca_bundle
 
 
-def _keys(session: Any, were_rejected: bool) -> dict[str, object]:
+def _keys(session: Any, were_rejected: bool, identity: str) -> dict[str, object]:
+    runs_a_program = _chain_has(session, "credential_process")
+
+    def is_trusted(stamp: object) -> bool:
+        """An MFA device is part of the file's name, and is one person's."""
+        is_own = stamp == identity != "" and not runs_a_program
+        return not were_rejected and (is_own or _chain_has(session, "mfa_serial"))
+
     if "metadata_service_num_attempts" not in session.get_scoped_config():  # one miss would look like no credentials
         os.environ.setdefault("AWS_METADATA_SERVICE_NUM_ATTEMPTS", _METADATA_TRIES)
     for name in _CACHED_PROVIDERS:
-        session.get_component("credential_provider").get_provider(name).cache = _Cache(not were_rejected)
+        session.get_component("credential_provider").get_provider(name).cache = _Cache(identity, is_trusted)
     found = session.get_credentials()
     if found is None:
         return {"problem": _NONE_FOUND}
@@ -85,7 +99,15 @@ def _keys(session: Any, were_rejected: bool) -> dict[str, object]:
     credentials = {"key_id": keys.access_key, "secret": keys.secret_key, "token": keys.token or ""}
     if expiry := getattr(found, "_expiry_time", None):  # botocore has no public name for it
         credentials["expires"] = expiry.timestamp()
-    return {"credentials": credentials}
+    return {"credentials": credentials, "source": "custom-process" if runs_a_program else found.method}
+
+
+def _chain_has(session: Any, setting: str) -> bool:
+    """Whether the profile has it, or one that it takes its keys from."""
+    profile, others = session.get_scoped_config(), dict(session.full_config["profiles"])
+    while profile and setting not in profile:
+        profile = others.pop(profile.get("source_profile"), None)
+    return bool(profile)
 
 
 def _explain(error: Exception) -> str:

@@ -6,33 +6,50 @@ import logging
 import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.interface import (
+    CREATE,
+    SLOWEST_LINK_BYTES_PER_S,
+    Bucket,
+    Deleted,
+    Fetched,
+    Hint,
+    Listed,
+    NotModified,
+    Page,
+    Stored,
+    Unknown,
+)
+from bucketlog.bucket.slowness import Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.tasks import stop
 
 T = TypeVar("T")
 
 REQUEST_TIMEOUT_S = 5.0
 _LONGEST_TIMEOUT_S = 8.0
-_MISSES_BEFORE_REPLANNING = 2
-_DAMAGED_READS_BEFORE_GIVING_UP = 4
+_MISSES_BEFORE_LISTING = 2
+_UPLOAD_TIMEOUT_FACTOR = 4
+_LONGEST_UPLOAD_SILENCE_S = 600.0
 _REMEMBERED_KEYS = 10_000
 _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behind a timeout
 _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _LONGEST_PAUSE_S = 4.0
-_DELETE_BATCH_KEYS = 1000
+_DELETE_BATCH_KEYS, _DELETES_PER_S = 250, 1000  # each key counts against the 3,500 writes a second that commits need
 _DISTANCE_SAMPLES = 48
 
 logger = logging.getLogger("bucketlog")
 
 
 class Missing(Unavailable):
-    """An object seems to be gone. That proves nothing, but a newer `head` may no longer need it."""
+    """An object is neither found nor listed. A newer `head` may no longer need it."""
 
     def __init__(self, problem: str, key: str = "", *, advice: str = "") -> None:
         super().__init__(problem, advice=advice)
@@ -40,7 +57,13 @@ class Missing(Unavailable):
 
 
 class DamagedObject(Corrupt):
-    """An object keeps failing its checksum. That is no reason to doubt the local copy."""
+    """Bytes that the server vouches for fail their own checksum. That is no reason to doubt the local copy."""
+
+    body = b""
+
+
+def garbled(key: str, error: Corrupt) -> Unknown:
+    return Unknown(Hint.FAILED, f"{key} arrived garbled, or the server has lost its true bytes: {error.problem}")
 
 
 class Action(enum.Enum):
@@ -58,12 +81,8 @@ class Deadline:
     """When a piece of work is to be given up."""
 
     def __init__(self, env: Environment, timeout_s: float) -> None:
-        self._env = env
-        self._at = env.now() + timeout_s
+        self.left_s = env.patience(timeout_s)
         self._longest_request_s = min(REQUEST_TIMEOUT_S, timeout_s / 3)
-
-    def left_s(self) -> float:
-        return max(0.0, self._at - self._env.now())
 
     def request_timeout_s(self) -> float:
         return min(self._longest_request_s, max(_LAST_TIMEOUT_S, self.left_s()))
@@ -93,13 +112,17 @@ class Denials:
 
     def __init__(self, client: "BucketClient", action: Action) -> None:
         self._client, self._action = client, action
-        self._began_at, self._failures, self._denials = client.env.now(), client.failures, client.denials
+        self._left_s, self._failures, self._denials = (
+            client.env.patience(_DENIED_FOR_S),
+            client.failures,
+            client.denials,
+        )
 
     @property
     def are_lasting(self) -> bool:
         client = self._client
         is_only_denied = client.failures - self._failures == client.denials - self._denials >= _DENIALS_TO_BELIEVE
-        may_pass = self._action in client.allowed or client.env.now() - self._began_at < _DENIED_FOR_S
+        may_pass = self._action in client.allowed or self._left_s() > 0
         return is_only_denied and (self._action is Action.PROBE or not may_pass)
 
 
@@ -116,6 +139,8 @@ class BucketClient:
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
+        self._last_took_s: dict[Action, float] = {}
+        self._uploads = UploadWindow(env)
         self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = 0
         self.last_failure: Unknown | None = None
@@ -151,7 +176,7 @@ class BucketClient:
         self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
         if not isinstance(reply, Unknown):
             self.clock.note_reply()
-            self._answer_times_s.append(self.env.now() - began_at)
+            self._answer_times_s.append(self.env.now() - max(began_at, self.bucket.traffic.first_sent_at))
         return reply
 
     @property
@@ -212,44 +237,72 @@ class BucketClient:
         attempt: Callable[[], Awaitable[T | Unknown]],
         longest_pause_s: float = _LONGEST_PAUSE_S,
     ) -> T:
-        """Evidence, or `Unavailable` once patience has run out."""
-        deadline = Deadline(self.env, self.patience_s)
-        answer: T | Unknown = await self.ask(
-            action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
-        )
-        if isinstance(answer, Unknown):
-            raise self.unavailable(what)
-        return answer
+        """Evidence, or `Unavailable` once patience has run out. The time of a slow transfer does not count."""
+        headway = self.headway()
+        while True:
+            deadline = Deadline(self.env, self.patience_s)
+            answer: T | Unknown = await self.ask(
+                action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
+            )
+            if not isinstance(answer, Unknown):
+                return answer
+            if deadline.left_s() or not headway.was_made():
+                raise self.unavailable(what)
 
-    async def get(self, key: str) -> Fetched | Unknown:
+    def headway(self, other_gains: Callable[[], int] = int) -> Headway:
+        return Headway(lambda: self.bucket.traffic, lambda: self.progress + other_gains())
+
+    def _timeout_s(self, action: Action) -> float:
+        """It is longer for as long as answers are slow."""
+        return max(REQUEST_TIMEOUT_S, min(self.patience_s, 2 * self._last_took_s.get(action, 0)))
+
+    async def _timed(self, action: Action, request: Callable[[float], Awaitable[T]], timeout_s: float) -> T:
+        began_at = self.env.now()
+        if not isinstance(reply := await request(timeout_s), Unknown):
+            self._last_took_s[action] = self.env.now() - began_at
+        return reply
+
+    def _tries(self, action: Action, request: Callable[[float], Awaitable[T | Unknown]]) -> OverlappingTries[T]:
+        timed = partial(self._timed, action, request)
+        return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s)
+
+    async def get(self, key: str, timeout_s: float = REQUEST_TIMEOUT_S) -> Fetched | Unknown:
         """One try at a whole object."""
-        reply = await self.bucket.get(key, timeout_s=REQUEST_TIMEOUT_S)
+        reply = await self.bucket.get(key, timeout_s=timeout_s)
         return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
-        """`decode` checks the bytes, and raises `Corrupt` unless they are the object's."""
-        misses = damaged = 0
+        """`decode` checks the bytes, and raises `Corrupt` unless they are the object's.
+
+        However often a read fails, it takes another kind of answer to make that `DamagedObject` or `Missing`.
+        """
+        misses, unproven_s = 0, self.env.patience(0)  # in a job, a denial may be an outage
 
         async def attempt() -> T | Unknown:
-            nonlocal misses, damaged
-            reply = await self.get(key)
+            nonlocal misses
+            reply = await tries.next()
             if isinstance(reply, Fetched):
                 try:
                     return decode(reply.body)
                 except Corrupt as error:
-                    damaged += 1
-                    if damaged >= _DAMAGED_READS_BEFORE_GIVING_UP and await self.is_the_object(key, reply):
-                        problem = f"{key} is damaged in the bucket: {error}"
-                        raise DamagedObject(problem, advice="Run `bucketlog verify`.") from error
-                    return Unknown(Hint.FAILED, f"{key}: {error}")
-            misses += reply.hint is Hint.MISSING or reply.code == "AccessDenied"  # S3 may hide a missing key
-            if misses >= _MISSES_BEFORE_REPLANNING:
-                self.note_failure(f"read {key}", reply)
-                advice = "Try again, or run `bucketlog verify`."
-                raise Missing(f"Could not read {key} ({reply.detail})", key, advice=advice)
+                    if not await self.is_stored(key, reply):
+                        return garbled(key, error)
+                    damage = DamagedObject(f"{key} is damaged in the bucket: {error}", advice="Run `bucketlog verify`.")
+                    damage.body = reply.body
+                    raise damage from error
+            if reply.may_be_missing and (misses := misses + 1) >= _MISSES_BEFORE_LISTING:
+                if (entry := await self.look_up(key)) is None:
+                    self.note_failure(f"read {key}", reply)
+                    advice = "Try again, or run `bucketlog verify`."
+                    raise Missing(f"Could not read {key} ({reply.detail})", key, advice=advice)
+                is_lasting = misses >= _DENIALS_TO_BELIEVE and not unproven_s()
+                if isinstance(entry, Unknown) and entry.hint is Hint.DENIED and is_lasting:
+                    self.note_failure(f"list {key}", entry)
+                    raise self.unavailable(f"read {key}")  # a catch-up that may not list goes on from a newer head
             return reply
 
-        result = await self.until_answered(Action.READ, f"read {key}", attempt)
+        async with aclosing(self._tries(Action.READ, partial(self.get, key))) as tries:
+            result = await self.until_answered(Action.READ, f"read {key}", attempt)
         self.note_progress(key)
         return result
 
@@ -259,32 +312,74 @@ class BucketClient:
         self.progress += key not in self._read_keys
         self._read_keys.add(key)
 
-    async def is_the_object(self, key: str, fetched: Fetched) -> bool:
-        """Bad bytes may be a proxy's page. Only a listing can tell, so where that is denied they are believed."""
-        page = await self.bucket.list(key, timeout_s=REQUEST_TIMEOUT_S)
-        if isinstance(page, Unknown):
-            return page.hint is Hint.DENIED
-        return any((entry.key, entry.etag) == (key, fetched.etag) for entry in page.entries)
+    async def is_stored(self, key: str, fetched: Fetched) -> bool:
+        """Whether the server's own checksum shows that it holds these very bytes. False proves nothing."""
+        entry = await self.look_up(key)  # a proxy's page may come with a checksum of its own
+        if not isinstance(entry, Listed) or (entry.etag, entry.size) != (fetched.etag, len(fetched.body)):
+            return False
+        if is_etag_of(fetched.body, fetched.etag):
+            return True
+        return await self.bucket.vouches_for(key, fetched.body, timeout_s=self._timeout_s(Action.READ))
+
+    async def _upload(
+        self, key: str, body: bytes, replaces: str, judge: Callable[[Stored | Unknown], Awaitable[T | Unknown]]
+    ) -> T:
+        """A proxy may take in a body at once and pass it on slowly, which looks like silence.
+
+        So the timeout grows to what the slowest link needs, past all patience while the bucket answers otherwise.
+        """
+        timeout_s, has_grown = 0.0, False
+        put = partial(self.bucket.put, key, body, replaces=replaces)
+
+        def longest_s() -> float:
+            size = max(len(body), self._uploads.bytes)  # they share the link
+            return min(_LONGEST_UPLOAD_SILENCE_S, REQUEST_TIMEOUT_S + size / SLOWEST_LINK_BYTES_PER_S)
+
+        async def attempt() -> T | Unknown:
+            nonlocal timeout_s, has_grown
+            sending = self._timed(Action.WRITE, lambda s: put(timeout_s=s), timeout_s)
+            reply = await (self._while_answering(key, sending) if expected_s > REQUEST_TIMEOUT_S else sending)
+            if has_grown := isinstance(reply, Unknown) and reply.is_timeout and timeout_s < longest_s():
+                timeout_s = min(longest_s(), _UPLOAD_TIMEOUT_FACTOR * timeout_s)
+            return await judge(reply)
+
+        async with self._uploads.place_for(len(body)) as expected_s:
+            timeout_s = min(longest_s(), max(self._timeout_s(Action.WRITE), _UPLOAD_TIMEOUT_FACTOR * expected_s))
+            while True:
+                try:
+                    return await self.until_answered(Action.WRITE, f"upload {self.bucket.url}/{key}", attempt)
+                except Unavailable:
+                    if not has_grown or isinstance(await self.look_up(key), Unknown):
+                        raise
+
+    async def _while_answering(self, key: str, upload: Awaitable[T]) -> T:
+        """An upload that is expected to be silent for long must not hide an outage."""
+        task, headway = asyncio.ensure_future(upload), self.headway()
+        try:
+            while not (await asyncio.wait([task], timeout=self.patience_s))[0]:
+                if not headway.was_made():
+                    await self.until_answered(Action.LIST, f"reach {self.bucket.url}", partial(self.look_up, key))
+            return task.result()
+        finally:
+            await stop(task)
 
     async def create(self, key: str, body: bytes) -> None:
         """Upload an object whose name is ours alone."""
 
-        async def attempt() -> Stored | Unknown:
-            reply = await self.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+        async def judge(reply: Stored | Unknown) -> Stored | Unknown:
             if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
                 # Probably an earlier try of ours, but only its bytes can prove that.
-                found = await self.get(key)
-                if isinstance(found, Fetched) and found.body == body:
-                    return Stored(found.etag)
+                with suppress(Missing):
+                    if await self.read(key, bytes) == body:
+                        return Stored("")
             return reply
 
-        await self.until_answered(Action.WRITE, f"upload {key}", attempt)
+        await self._upload(key, body, CREATE, judge)
 
     async def swap(self, key: str, body: bytes, replaces: str) -> str | None:
         """None once the object holds `body`. If another version came first, what to replace in its stead."""
 
-        async def attempt() -> str | Unknown | None:
-            reply = await self.bucket.put(key, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+        async def judge(reply: Stored | Unknown) -> str | Unknown | None:
             if isinstance(reply, Stored):
                 return None
             if reply.hint is Hint.MISSING and replaces != CREATE:
@@ -293,11 +388,35 @@ class BucketClient:
                 return None if found.body == body else reply if found.etag == replaces else found.etag
             return reply
 
-        return await self.until_answered(Action.WRITE, f"write {self.bucket.url}/{key}", attempt)
+        return await self._upload(key, body, replaces, judge)
+
+    async def overwrite(self, key: str, body: bytes, likely_etag: str = CREATE) -> None:
+        """Whatever version is there."""
+        etag: str | None = likely_etag
+        while etag:
+            etag = await self.swap(key, body, etag)
+
+    async def look_up(self, key: str) -> Listed | Unknown | None:
+        """One try at what a listing says of one object. It would come first among the keys that start with its name."""
+        page = await self.bucket.list(key, timeout_s=self._timeout_s(Action.LIST))
+        if isinstance(page, Unknown):
+            return page
+        if not page.entries and page.next_token is not None:
+            return Unknown(Hint.FAILED, "the listing has an empty page")
+        return next((entry for entry in page.entries if entry.key == key), None)
 
     async def listed(self, key: str) -> Listed | None:
-        """What a listing says of one object. That it is not listed proves nothing."""
-        return next((entry for entry in await self.listing(key) if entry.key == key), None)
+        """A listing has no checksum. So a second must give the same entry, and a GET must also find none."""
+
+        async def attempt() -> Listed | Unknown | None:
+            if isinstance(entry := await self.look_up(key), Unknown):
+                return entry
+            second = await (self.look_up(key) if entry else self.get(key))
+            if isinstance(second, Unknown):
+                return None if entry is None and second.may_be_missing else second
+            return entry if second == entry else Unknown(Hint.FAILED, f"two answers about {key} differ")
+
+        return await self.until_answered(Action.LIST, f"list {self.bucket.url}/{key}", attempt)
 
     async def page(self, prefix: str, after: str, token: str | None, timeout_s: float) -> Page | Unknown:
         page = await self.bucket.list(prefix, after=after, token=token, timeout_s=timeout_s)
@@ -310,18 +429,40 @@ class BucketClient:
     ) -> AsyncIterator[list[Listed]]:
         token: str | None = None
         while True:
-            attempt = partial(self.page, prefix, after, token, REQUEST_TIMEOUT_S)
-            page = await self.until_answered(Action.LIST, f"list {self.bucket.url}/{prefix}", attempt, longest_pause_s)
+            async with aclosing(self._tries(Action.LIST, partial(self.page, prefix, after, token))) as tries:
+                what = f"list {self.bucket.url}/{prefix}"
+                page = await self.until_answered(Action.LIST, what, tries.next, longest_pause_s)
             yield page.entries
             if (token := page.next_token) is None:
                 return
 
-    async def listing(self, prefix: str) -> list[Listed]:
+    async def listing(self, prefix: str, after: str = "") -> list[Listed]:
         """Raises unless every page was read."""
-        return [entry async for page in self.pages(prefix) for entry in page]
+        return [entry async for page in self.pages(prefix, after) for entry in page]
+
+    async def whole_listing(self, prefix: str) -> list[Listed]:
+        """For where a key that is left out would be lost. It may also give a garbled key that names no object.
+
+        It lists twice, and takes a listing's word for its end only once another has found nothing after that.
+        """
+        found: dict[str, Listed] = {}
+        for _ in range(2):
+            after = ""
+            while (entries := await self.listing(prefix, after)) and entries[-1].key > after:
+                found |= {entry.key: entry for entry in entries}
+                after = entries[-1].key
+        return [found[key] for key in sorted(found)]
 
     async def delete(self, keys: Sequence[str]) -> None:
+        next_at = self.env.now()
         for start in range(0, len(keys), _DELETE_BATCH_KEYS):
+            if start:
+                await asyncio.sleep(next_at - self.env.now())
+            next_at = self.env.now() + _DELETE_BATCH_KEYS / _DELETES_PER_S
             batch = keys[start : start + _DELETE_BATCH_KEYS]
-            delete = partial(self.bucket.delete, batch, timeout_s=REQUEST_TIMEOUT_S)
-            await self.until_answered(Action.DELETE, "delete objects", delete)
+            delete = partial(self._delete_once, batch)
+            async with aclosing(self._tries(Action.DELETE, delete)) as tries:
+                await self.until_answered(Action.DELETE, "delete objects", tries.next)
+
+    async def _delete_once(self, keys: Sequence[str], timeout_s: float) -> Deleted | Unknown:
+        return await self.bucket.delete(keys, timeout_s=timeout_s)

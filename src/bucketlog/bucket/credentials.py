@@ -9,17 +9,32 @@ import subprocess
 import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from datetime import datetime
+from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
+from bucketlog.bucket.identity import identity_digest
 from bucketlog.bucket.interface import Hint, Unknown
-from bucketlog.bucket.settings import Settings, parse_endpoint, plain_profile_keys, plain_settings
+from bucketlog.bucket.role_cache import RoleCache
+from bucketlog.bucket.settings import (
+    Settings,
+    parse_endpoint,
+    plain_credential_process,
+    plain_profile_keys,
+    plain_settings,
+)
 from bucketlog.environment import Environment, with_python_path
 from bucketlog.errors import InvalidInput
 from bucketlog.tasks import stop
 
 LOOKUP_TIMEOUT_S = 60.0
 LOOKUP_GAP_S = 2.0  # the least time between two look-ups
+
+_LEAST_RECALLED_LIFE_S = 300.0
+_RECALLED = "cache"
+_PROGRAM = "custom-process"  # it may go by anything, so its keys serve no other process
 
 
 class Credentials(msgspec.Struct, frozen=True):
@@ -47,6 +62,17 @@ class _Found(msgspec.Struct):
     problem: str = ""
     code: str = "NoCredentials"
     is_transient: bool = False
+    source: str = ""  # of the keys, by botocore's name for it
+
+
+class _ProgramKeys(msgspec.Struct, rename="pascal"):
+    """What a `credential_process` prints."""
+
+    version: Literal[1]
+    access_key_id: str
+    secret_access_key: str
+    session_token: str | None = None
+    expiration: str | None = None
 
 
 class Resolver:
@@ -61,6 +87,7 @@ class Resolver:
         self._named_region: str | None = None
         self._held = _from_variables(environ)
         self.renewable = self._held is None
+        self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
         self._were_rejected = False
         self._failure = Unknown(Hint.UNSENT, "still waiting for AWS credentials")
         self._looked_up_at = self._refresh_at = -math.inf
@@ -75,20 +102,32 @@ class Resolver:
 
     async def get(self, timeout_s: float) -> tuple[Settings, Credentials] | Unknown:
         """Waits only when there are no settings or valid keys: a refresh runs beside the requests."""
-        now = self._env.now()
-        if now >= self._refresh_at and self._lookup is None:
-            self._lookup = asyncio.create_task(self._refresh())
-        if now >= self._expires_at:
+        self._refresh_if_due()
+        if self._env.now() >= self._expires_at:
             self._held = None
         if not (self.settings and self._held) and self._lookup is not None:
             await asyncio.wait([self._lookup], timeout=timeout_s)
         return (self.settings, self._held) if self.settings and self._held else self._failure
+
+    def has_current_keys(self) -> bool:
+        """False if a new process might get another's, as after a new login. They are then looked up again."""
+        if not self.renewable or self._identity == (identity := identity_digest(self._environ)) != "":
+            return True
+        if identity and self._identity is not None:
+            self._refresh_at = min(self._refresh_at, self._looked_up_at + LOOKUP_GAP_S)
+            self._refresh_if_due()
+        return False
 
     def rejected(self) -> None:
         """The bucket refused the keys: their source may have newer ones."""
         if self.renewable:
             self._were_rejected = True
             self._refresh_at = min(self._refresh_at, self._looked_up_at + LOOKUP_GAP_S)
+
+    def denied(self) -> None:
+        """The keys lack a right. If an earlier command found them, the role may have been changed or revoked since."""
+        if self.renewable and self._looked_up_at == -math.inf:
+            self._refresh_at = -math.inf
 
     def move_to(self, region: str) -> None:
         """The bucket has said where it is."""
@@ -98,19 +137,26 @@ class Resolver:
     async def close(self) -> None:
         await stop(self._lookup)
 
+    def _refresh_if_due(self) -> None:
+        if self._env.now() >= self._refresh_at and self._lookup is None:
+            self._lookup = asyncio.create_task(self._refresh())
+
     async def _refresh(self) -> None:
-        region = self._named_region
+        region, identity = self._named_region, identity_digest(self._environ)
         try:
-            found = await self._look_up()
+            found = await self._look_up(identity)
             if found.route and region == self._named_region:
                 self.settings = Settings(parse_endpoint(found.route[0], "The endpoint's URL"), *found.route[1:])
         except InvalidInput as error:
             found = _Found(problem=str(error), code="BadSettings")
         finally:
             self._lookup = None
-        self._looked_up_at = now = self._env.now()
+        now = self._env.now()
+        if found.source != _RECALLED:  # if those are rejected, the source is asked at once
+            self._looked_up_at = now
         if found.credentials is not None:
             self._held, self._were_rejected = found.credentials, False
+            self._identity = None if found.source == _PROGRAM else identity
             # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
             life_s = found.credentials.expires - self._unix_time()
             self._expires_at = now + life_s if life_s > 0 else math.inf
@@ -119,35 +165,71 @@ class Resolver:
         wait_s = (self._expires_at - now) / 2 if self.settings and self._held else 0
         self._refresh_at = now + max(wait_s, LOOKUP_GAP_S)
 
-    async def _look_up(self) -> _Found:
+    async def _look_up(self, identity: str) -> _Found:
         """Starting botocore takes longer than a whole command, so it is asked only for what is not plain."""
         self.settings = self.settings or plain_settings(self._environ, self._bucket, self._named_region)
         credentials = None if self.renewable else self._held
         if credentials is None and (keys := plain_profile_keys(self._environ)):
             with suppress(InvalidInput):
                 credentials = Credentials(*keys)
+        source = ""
+        if credentials is None and (command := plain_credential_process(self._environ)):
+            if (found := await self._ask_program(command)).problem:
+                return found
+            credentials, source = found.credentials, _PROGRAM
         found = _Found()
         if not (self.settings and credentials):
-            found = await self._ask_botocore(wants_keys=credentials is None)
-        found.credentials = found.credentials or credentials
+            found = await self._recall_or_ask(identity, wants_keys=credentials is None)
+        return replace(found, credentials=found.credentials or credentials, source=source or found.source)
+
+    async def _recall_or_ask(self, identity: str, wants_keys: bool) -> _Found:
+        """A refresh always asks. Only keys that expire are kept, and not a program's, which decides that itself."""
+        question = self._bucket, self._named_region, self.settings is None, wants_keys
+        cache = RoleCache(identity, self._env, msgspec.json.encode(question))
+        if not (wants_keys and (self._held or self._expires_at < math.inf or self._were_rejected)):
+            with suppress(msgspec.DecodeError):
+                found = msgspec.json.decode(cache.read(), type=_Found)
+                if not found.credentials or found.credentials.expires - self._unix_time() > _LEAST_RECALLED_LIFE_S:
+                    return replace(found, source=_RECALLED)
+        found = await self._ask_botocore(*question, self._were_rejected, identity)
+        is_lasting = found.credentials and found.credentials.expires == math.inf
+        if not (found.problem or is_lasting or found.source == _PROGRAM):
+            cache.write(msgspec.json.encode(found))
         return found
 
-    async def _ask_botocore(self, wants_keys: bool) -> _Found:
+    async def _ask_botocore(self, *question: object) -> _Found:
         """In a child, which takes its memory with it and can be stopped if it hangs."""
-        question = self._bucket, self._named_region, self.settings is None, wants_keys, self._were_rejected
         script = os.path.join(os.path.dirname(__file__), "ask_botocore.py")
         command = [sys.executable, "-P", script, msgspec.json.encode(question).decode()]
-        environ = with_python_path(self._environ)
         try:
-            with subprocess.Popen(command, env=environ, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as child:
-                try:
-                    output, _ = await self._env.offload(lambda: child.communicate(timeout=LOOKUP_TIMEOUT_S))
-                finally:
-                    child.kill()
-            return msgspec.json.decode(output, type=_Found)
-        except (OSError, subprocess.TimeoutExpired, msgspec.DecodeError) as error:
+            return msgspec.json.decode(await self._output_of(command, with_python_path(self._environ)), type=_Found)
+        except (OSError, subprocess.SubprocessError, msgspec.DecodeError) as error:
             problem = f"the look-up of AWS credentials failed ({type(error).__name__}); try `aws configure list`"
             return _Found(problem=problem, is_transient=True)
+
+    async def _ask_program(self, command: str) -> _Found:
+        """Nothing that it prints is quoted, since that may hold a secret."""
+        import shlex
+
+        try:
+            output = await self._output_of(shlex.split(command), self._environ, subprocess.DEVNULL)
+            keys = msgspec.json.decode(output, type=_ProgramKeys)
+            expires = datetime.fromisoformat(keys.expiration).timestamp() if keys.expiration else math.inf
+            return _Found(Credentials(keys.access_key_id, keys.secret_access_key, keys.session_token or "", expires))
+        except (OSError, subprocess.SubprocessError, ValueError) as error:
+            problem = "no AWS credentials: the custom-process provider failed; `aws sts get-caller-identity` shows why"
+            return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError))
+
+    async def _output_of(self, command: list[str], environ: Mapping[str, str], stderr: int | None = None) -> bytes:
+        stdin = None if os.isatty(0) else subprocess.DEVNULL  # a source may ask for a code, but not eat piped records
+        with subprocess.Popen(command, env=environ, stdin=stdin, stdout=subprocess.PIPE, stderr=stderr) as child:
+            try:
+                output, _ = await self._env.offload(lambda: child.communicate(timeout=LOOKUP_TIMEOUT_S))
+            finally:
+                child.kill()
+        if child.returncode:
+            raise subprocess.CalledProcessError(child.returncode, command[0])
+        return output
 
 
 def _from_variables(environ: Mapping[str, str]) -> Credentials | None:

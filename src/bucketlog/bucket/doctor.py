@@ -1,6 +1,7 @@
 """The checks behind `bucketlog doctor`: what is wrong between this machine and the bucket, and what to do."""
 
 import enum
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
 from typing import TypeVar
@@ -9,8 +10,9 @@ from xml.etree.ElementTree import Element
 from msgspec import Struct, json
 from msgspec.structs import replace
 
+from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
-from bucketlog.bucket.interface import CREATE, Hint, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
 from bucketlog.bucket.s3 import S3Bucket
@@ -18,6 +20,7 @@ from bucketlog.bucket.settings import Endpoint, parse_location
 from bucketlog.bucket.traits import KMS, SSE_HEADER, SSE_KINDS, TRAITS, Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
+from bucketlog.protocol.names import ANCHOR
 
 T = TypeVar("T")
 
@@ -25,8 +28,9 @@ NOTABLE_SKEW_S = 60.0
 _FIRST_CONTACT_S = 10.0
 _SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
 _WRITE_WAS_ALLOWED = 412, 501  # an earlier try landed; the probe explains a 501
-_HIDDEN = 403, 405, 501  # readers are not meant to see the bucket's configuration, and some servers have none
+_MOST_OLD_VERSIONS_DAYS = 7
 _NO_HEAD = "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
+_OLD_VERSIONS = "Every commit leaves a version of `head`, and millions of versions throttle a bucket."
 _SEE_POLICIES = "docs/storage.md has the policies for writers and for read-only checkouts."
 
 # By error code: the check that failed, what it means, and what to do.
@@ -89,6 +93,7 @@ class _Examination:
         self._env = env
         self._client = BucketClient(bucket, env, timeout_s)
         self._deadline = Deadline(env, timeout_s)
+        self._expiration = ""  # of any object that was read
 
     async def findings(self) -> AsyncIterator[Diagnosis]:
         bucket = self._bucket
@@ -114,13 +119,18 @@ class _Examination:
             yield finding
         async for finding in self._write(is_unlisted):
             yield finding
-        yield await self._versioning()
+        rules = await self._configuration("lifecycle", "LifecycleConfiguration")
+        async for finding in self._lifecycle(rules):
+            yield finding
+        yield await self._versioning(rules)
 
     async def _read(self, is_unlisted: bool) -> AsyncIterator[Diagnosis]:
         absent = (404, 403) if is_unlisted else (404,)  # S3 denies a missing key to those who may list only a prefix
         head = await self._ask(Action.READ, lambda s: self._bucket.get("head", timeout_s=s, length=1), *absent)
         if not isinstance(head, Unknown):
             yield Diagnosis("read", Severity.OK, "The store's `head` can be read.")
+            anchor = await self._ask(Action.READ, lambda s: self._bucket.get(ANCHOR, timeout_s=s), 403, 404)
+            self._expiration = max(each.expiration if isinstance(each, Fetched) else "" for each in (head, anchor))
             said = await self._ask(Action.READ, lambda s: self._bucket.headers_of("head", timeout_s=s))
             if not isinstance(said, Unknown) and _is_billed_by_kms(said):
                 summary = "`head` is encrypted by KMS with no Bucket Key, so every poll can be a billed request to KMS."
@@ -138,7 +148,7 @@ class _Examination:
             return
         put = partial(self._bucket.put, key, b"doctor", replaces=CREATE)
         for tried in dict.fromkeys([stored, *(Traits(sse, None, stored.bare_etags) for sse in SSE_KINDS)]):
-            traits.choose(tried)
+            traits.try_out(tried)
             written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
             if not (isinstance(written, Unknown) and _is_forbidden(written)):
                 break
@@ -147,12 +157,20 @@ class _Examination:
             advice = f"Writing needs s3:PutObject, and any KMS key that the bucket's policy names. {_SEE_POLICIES}"
             yield Diagnosis("write", Severity.OK, summary, advice)
             return
+        if not isinstance(written, Unknown):
+            overwritten = await self._ask(Action.PROBE, lambda s: put(replaces=WHATEVER, timeout_s=s))
+            if isinstance(overwritten, Unknown) and _is_forbidden(overwritten):
+                summary = (
+                    "The bucket demands a condition on each write. The bell has none, so contended writes are slow."
+                )
+                yield Diagnosis("bell", Severity.ERROR, summary, "Exempt inbox/bell and probe/* from that policy.")
         deleted = await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
         if isinstance(written, Unknown) and written.status not in _WRITE_WAS_ALLOWED:
             yield _missing_permission("write", "s3:PutObject", written)
             return
         if tried != stored:
-            advice = f"Give `bucketlog init` the option --sse {tried.sse}." if is_new else self._storing(tried)
+            key_option = " --sse-kms-key-id ARN" * (tried.sse == KMS)
+            advice = f"Give `bucketlog init` --sse {tried.sse}{key_option}." if is_new else self._storing(tried)
             yield Diagnosis("encryption", Severity.ERROR, f"The bucket demands {tried.sse} on each write.", advice)
         if isinstance(deleted, Unknown):
             yield _missing_permission("delete", "s3:DeleteObject", deleted)
@@ -163,7 +181,8 @@ class _Examination:
     async def _conditions(self, is_new: bool) -> Diagnosis:
         before = self._bucket.traits.known
         try:
-            await require_conditional_writes(self._bucket, self._env, self._deadline.left_s(), keep=False)
+            expiration = await require_conditional_writes(self._bucket, self._env, self._deadline.left_s(), keep=False)
+            self._expiration = self._expiration or expiration
         except JoinRefused as error:
             return Diagnosis("conditions", Severity.ERROR, str(error), "Do not write to this store.")
         except Unavailable as error:
@@ -174,39 +193,46 @@ class _Examination:
         return Diagnosis("conditions", Severity.OK, "The server enforces conditional writes, even in a race.")
 
     def _storing(self, traits: Traits | None) -> str:
+        if traits and traits.sse == KMS and not traits.sse_kms_key_id:
+            traits = replace(traits, sse_kms_key_id="ARN")
         return f"Upload {json.encode(traits).decode()} as {self._bucket.url}/{TRAITS}, as docs/storage.md shows."
 
-    async def _versioning(self) -> Diagnosis:
-        advice = f"Give {self._bucket.url} a lifecycle rule that expires noncurrent versions; docs/storage.md has one."
+    async def _lifecycle(self, rules: Element | Unknown) -> AsyncIterator[Diagnosis]:
+        ruled = "" if isinstance(rules, Unknown) else lifecycle.threat_in(rules, self._bucket.location.prefix)
+        if threat := ruled or lifecycle.threat_of(self._expiration):
+            summary = f"The store's objects will be lost: {threat}."
+            yield Diagnosis("lifecycle", Severity.ERROR, summary, lifecycle.EXEMPT_THE_STORE)
+        elif isinstance(rules, Unknown) and rules.status not in (404, *lifecycle.HIDDEN):
+            summary = f"Not checked: the bucket's lifecycle rules cannot be read ({rules.detail})."
+            yield Diagnosis("lifecycle", Severity.WARNING, summary, "Try again.")
+
+    async def _versioning(self, rules: Element | Unknown) -> Diagnosis:
+        prefix = self._bucket.location.prefix
+        advice = f"Give {self._bucket.url} a lifecycle rule that expires old versions soon; docs/storage.md has one."
         versioning = await self._configuration("versioning", "VersioningConfiguration")
         if isinstance(versioning, Unknown):
-            severity = Severity.OK if versioning.status in _HIDDEN else Severity.WARNING
+            severity = Severity.OK if versioning.status in lifecycle.HIDDEN else Severity.WARNING
             summary = f"Not checked: the bucket's versioning cannot be read ({versioning.detail})."
             return Diagnosis("versioning", severity, summary, f"If it is on: {advice}")
         if versioning.findtext("Status") != "Enabled":
             return Diagnosis("versioning", Severity.OK, "The bucket keeps no old versions.")
-        rules = await self._configuration("lifecycle", "LifecycleConfiguration")
-        if isinstance(rules, Unknown) and rules.code != "NoSuchLifecycleConfiguration":
+        lock = await self._configuration("object-lock", "ObjectLockConfiguration")
+        if not isinstance(lock, Unknown) and (days := lifecycle.locked_days(lock)) > _MOST_OLD_VERSIONS_DAYS:
+            summary = f"Object Lock keeps every old version for {days:,} days. {_OLD_VERSIONS}"
+            advice = "Keep the store in a bucket without default retention, and its backup in this one."
+        elif isinstance(rules, Unknown) and rules.code != "NoSuchLifecycleConfiguration":
             summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({rules.detail})."
-        elif not isinstance(rules, Unknown) and any(map(self._expires_old_versions, rules.findall("Rule"))):
-            return Diagnosis("versioning", Severity.OK, "The bucket is versioned, and a rule expires old versions.")
+        elif isinstance(rules, Unknown) or (days := lifecycle.old_versions_days(rules, prefix)) == math.inf:
+            summary = f"The bucket is versioned, and no lifecycle rule covers the store. {_OLD_VERSIONS}"
+        elif days > _MOST_OLD_VERSIONS_DAYS:
+            summary = f"The bucket keeps old versions for {days:,} days. {_OLD_VERSIONS}"
         else:
-            summary = (
-                "The bucket is versioned, and no lifecycle rule covers the store. Every commit leaves a version of "
-                "`head` and nothing deleted is freed; millions of versions throttle a bucket."
-            )
+            return Diagnosis("versioning", Severity.OK, "The bucket is versioned, and a rule expires old versions.")
         return Diagnosis("versioning", Severity.WARNING, summary, advice)
 
-    def _expires_old_versions(self, rule: Element) -> bool:
-        return (
-            rule.findtext("Status") == "Enabled"
-            and rule.find("NoncurrentVersionExpiration") is not None
-            and self._bucket.location.prefix.startswith(rule.findtext(".//Prefix") or "")
-            and all(rule.find(f".//{tag}") is None for tag in ("Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"))
-        )
-
     async def _configuration(self, name: str, tag: str) -> Element | Unknown:
-        return await self._ask(Action.READ, lambda s: self._bucket.configuration(name, tag, timeout_s=s), 404, *_HIDDEN)
+        send = partial(self._bucket.configuration, name, tag)
+        return await self._ask(Action.READ, lambda s: send(timeout_s=s), 404, *lifecycle.HIDDEN)
 
     async def _ask(self, action: Action, send: Callable[[float], Awaitable[T | Unknown]], *final: int) -> T | Unknown:
         """S3's own refusal with one of the `final` statuses is not tried again."""

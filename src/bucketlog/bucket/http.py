@@ -10,23 +10,29 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import cast
+from weakref import WeakSet
 
 import httptools
 from msgspec import Struct
 
 from bucketlog.bucket.dialer import Dialer
-from bucketlog.bucket.interface import Hint, Unknown
+from bucketlog.bucket.interface import SLOWEST_LINK_BYTES_PER_S, Hint, Traffic, Unknown
 
-SLOWEST_LINK_BYTES_PER_S = 8 << 10
+_SLOW_TRANSFER_S = 1.0
 _SCRATCH_BYTES = 320 << 10  # more than TLS reads at once: what it still holds when the server closes is lost
 _PRESIZE_MAX_BYTES = 1 << 30
 _WRITE_BYTES = 32 << 10  # an upload goes in slices, so that its progress can be seen
+_BULKY_BYTES, _BULKY_GROWTH = 128 << 10, 4  # more than an everyday `head`
 # The kernels' own numbers: a Python that was built against old headers, as conda-forge's is, has no name for them.
 _TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 
 _MAX_IDLE_S = 18.0  # S3 closes an idle connection after about 20 s
 _CLOSING_MARGIN_S = 1.0  # a request that crosses a server's close is lost
+_PARTING_S = 60.0
 _ERRORS_BEFORE_MOVING = 3
+_DISTANT_S = 0.03  # no reply is quicker than this, so a handshake costs about as much as a request
+_STEADY_REQUESTS, _STEADY_GAP_S = 8, 2.5
+_WARM_CONNECTIONS = 5  # a post, a ring and three polls
 _WELL_MANNERED = b"AmazonS3", b"bucketlog-lab"  # servers that say so when they are about to close
 
 
@@ -52,10 +58,11 @@ class Connection(asyncio.BufferedProtocol):
     _transport: asyncio.Transport
     _socket: socket.socket
 
-    def __init__(self, now: Callable[[], float], scratch: memoryview, ip: str) -> None:
+    def __init__(self, now: Callable[[], float], scratch: memoryview, traffic: Traffic, ip: str) -> None:
         """Connections on one event loop may share `scratch`, since each read is parsed at once."""
         self._now = now
         self._scratch = scratch
+        self._traffic = traffic
         self._loop = asyncio.get_running_loop()
         self._parser = httptools.HttpResponseParser(self)
         self._answer: asyncio.Future[_Received | Unknown] | None = None
@@ -64,8 +71,10 @@ class Connection(asyncio.BufferedProtocol):
         self._awaited_bytes = 0  # of a body whose length was announced
         self._unsent = memoryview(b"")
         self._may_write = True
-        self._timeout_s = self._give_up_at = self._sent_at = self._received_at = 0.0
-        self._closed = False
+        self._timeout_s = self._give_up_at = self._unseen_until = self._sent_at = self._received_at = 0.0
+        self._moving_since = math.inf
+        self._is_slow = self._closed = self._is_swap = False
+        self.parting: asyncio.TimerHandle | None = None  # it is out of use, but has not hung up
         self.ip = ip
         self.server_errors = 0  # in a row
         self.idle_since = math.inf  # until the next reply begins
@@ -76,14 +85,16 @@ class Connection(asyncio.BufferedProtocol):
         # uvloop closes a broken socket a moment before it says so, and then raises on a write.
         return not self._closed and not self._transport.is_closing() and self._socket.fileno() >= 0
 
-    async def exchange(self, head: bytes, body: bytes, timeout_s: float) -> Reply | Unknown:
+    async def exchange(self, head: bytes, body: bytes, timeout_s: float, unseen_s: float = 0) -> Reply | Unknown:
+        """For `unseen_s`, silence is taken to mean that the body is still moving beyond a proxy."""
         if not self.is_open:
             return Unknown(Hint.UNSENT, "the server closed the connection at once", code="Unreachable")
         answer: asyncio.Future[_Received | Unknown] = self._loop.create_future()
-        self._answer = answer
-        self._sent_at = self._now()
+        self._answer, self._is_swap = answer, b"\r\nif-match:" in head
+        self._sent_at, self._moving_since = self._now(), math.inf
+        self._traffic.first_sent_at = self._traffic.first_sent_at or self._sent_at
         self._timeout_s = timeout_s
-        self._give_up_at = self._sent_at + timeout_s
+        self._give_up_at, self._unseen_until = self._sent_at + timeout_s, self._sent_at + unseen_s
         self._watchdog = self._loop.call_later(timeout_s, self._check_progress)
         try:
             if len(body) <= _WRITE_BYTES:
@@ -94,22 +105,35 @@ class Connection(asyncio.BufferedProtocol):
                 self._write_more()
             received = await answer
         except BaseException:
-            self.close()  # or the next request would be handed this one's reply
+            self._abandon()  # or the next request would be handed this one's reply
             raise
         finally:
             self._watchdog.cancel()
+            self._traffic.under_way -= self._is_slow
+            self._traffic.ended += self._is_slow
+            self._is_slow = False
         if isinstance(received, Unknown):
             return received
         received.body.truncate()
         return Reply(received.status, received.headers, received.body.getvalue(), self._sent_at, self._received_at)
 
-    def close(self, why: str = "the request was abandoned") -> None:
-        if not self._closed:
-            self._closed = True
+    def close(self, why: str = "the request was abandoned", is_timeout: bool = False) -> None:
+        if not self._closed or self.parting:
+            if self.parting:
+                self.parting.cancel()
+            self._closed, self.parting = True, None
             self._transport.abort()
         self._unsent = memoryview(b"")
         self._body, self._awaited_bytes = io.BytesIO(), 0
-        self._settle(Unknown(Hint.FAILED, why))
+        self._settle(Unknown(Hint.FAILED, why, is_timeout=is_timeout))
+
+    def _abandon(self, why: str = "the request was abandoned", is_timeout: bool = False) -> None:
+        """A swap is left to end. On a hang-up MinIO frees the key's lock, though the write may still be on its way."""
+        if self._is_swap and not (self._closed or self._unsent):
+            self._closed, self.parting = True, self._loop.call_later(_PARTING_S, self.close)
+            self._settle(Unknown(Hint.FAILED, why, is_timeout=is_timeout))
+        elif not self.parting:
+            self.close(why, is_timeout)
 
     def _settle(self, result: _Received | Unknown) -> None:
         answer, self._answer = self._answer, None
@@ -123,16 +147,25 @@ class Connection(asyncio.BufferedProtocol):
             self.close()
 
     def _moved(self, byte_count: int) -> None:
-        """Bytes buy time at the slowest link's rate, up to the timeout: this ends both silence and dripping."""
-        earned = self._give_up_at + byte_count / SLOWEST_LINK_BYTES_PER_S
-        self._give_up_at = min(earned, self._now() + self._timeout_s)
+        """Bytes buy time at a share of the slowest link, up to the timeout: this ends both silence and dripping."""
+        now, traffic = self._now(), self._traffic
+        self._moving_since = min(self._moving_since, now)
+        if now - self._moving_since > _SLOW_TRANSFER_S:
+            traffic.under_way += not self._is_slow
+            traffic.moved_bytes += byte_count
+            self._is_slow = True
+        earned_s = byte_count * max(1, traffic.under_way) / SLOWEST_LINK_BYTES_PER_S
+        self._give_up_at = min(self._give_up_at + earned_s, now + self._timeout_s)
 
     def _check_progress(self) -> None:
         left_s = self._give_up_at - self._now()
         if left_s > 0.001:
             self._watchdog = self._loop.call_later(left_s, self._check_progress)
+        elif self._now() < self._unseen_until:
+            self._moved(1)
+            self._watchdog = self._loop.call_later(_SLOW_TRANSFER_S, self._check_progress)
         elif self._answer is not None:
-            self.close(f"timed out after {self._now() - self._sent_at:.1f} s")
+            self._abandon(f"timed out after {self._now() - self._sent_at:.1f} s", is_timeout=True)
 
     def _note_hang_up(self) -> None:
         if not self._closed:
@@ -179,7 +212,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._note_hang_up()
-        self._closed = True
+        if self.parting:
+            self.parting.cancel()
+        self._closed, self.parting = True, None
         self.close(f"the connection broke before the whole reply arrived ({exc or 'closed'})")
 
     def pause_writing(self) -> None:
@@ -194,7 +229,7 @@ class Connection(asyncio.BufferedProtocol):
     def on_message_begin(self) -> None:
         if self._answer is None:
             self.close()  # nobody asked
-        self._headers, self.idle_since = {}, math.inf
+        self._headers, self.idle_since, self._moving_since = {}, math.inf, math.inf
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self._headers[name.lower()] = value
@@ -222,21 +257,39 @@ class Pool:
     A new connection costs a far client two round trips, so connections are kept for as long as they are safe to use.
     """
 
-    def __init__(self, dialer: Dialer, now: Callable[[], float]) -> None:
+    def __init__(self, dialer: Dialer, now: Callable[[], float], traffic: Traffic) -> None:
         self.endpoint = dialer.endpoint
         self._dialer = dialer
         self._now = now
-        self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)))
+        self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)), traffic)
         self._idle: dict[Connection, asyncio.TimerHandle] = {}  # oldest first, each with the timer that closes it
         self._dials: dict[asyncio.Task[Connection | Unknown], asyncio.Future[Connection | Unknown]] = {}  # and for whom
+        self._parting: WeakSet[Connection] = WeakSet()
         self._server_closes_after_s = math.inf
         self._was_unanswered = self._closed = False
+        self._quickest_s = math.inf
+        self._answered_at, self._steady_answers, self._in_use = -math.inf, 0, 0
+        self._last_bulky = 0.0, -math.inf  # how long that upload took, and when it timed out if it did
 
     async def request(self, head: bytes, body: bytes, timeout_s: float) -> Reply | Unknown:
         connection = self._take_idle() or await self._dial(timeout_s)
         if isinstance(connection, Unknown):
             return connection
-        reply = await connection.exchange(self._dialer.addressed(head), body, timeout_s)
+        self._in_use += 1
+        began_at, unseen_s = self._now(), self._unseen_s(len(body))
+        try:
+            reply = await connection.exchange(self._dialer.addressed(head), body, timeout_s, unseen_s)
+        finally:
+            self._in_use -= 1
+            if connection.parting and self._closed:
+                connection.close()
+            elif connection.parting:
+                self._parting.add(connection)
+        is_timeout = isinstance(reply, Unknown) and reply.is_timeout
+        if len(body) > _BULKY_BYTES:
+            self._last_bulky = self._now() - began_at, self._now() if is_timeout else -math.inf
+        elif is_timeout:
+            self._last_bulky = 0.0, -math.inf
         if isinstance(reply, Unknown):
             self._note_silence(connection)
             return reply
@@ -248,7 +301,17 @@ class Pool:
         elif _may_hang_up(reply, body):
             connection.close()
         self._keep(connection)
+        self._keep_warm(reply, timeout_s)
         return reply
+
+    def _unseen_s(self, size: int) -> float:
+        """A proxy may take in a body at once and pass it on slowly. So a bulky one may take longer than the last did.
+
+        If that timed out, the server must have answered something else since.
+        """
+        took_s, timed_out_at = self._last_bulky
+        is_likely = size > _BULKY_BYTES and self._answered_at > timed_out_at
+        return min(_BULKY_GROWTH * took_s, size / SLOWEST_LINK_BYTES_PER_S) if is_likely else 0.0
 
     def close(self) -> None:
         """Requests that have been sent finish, and then close their connections."""
@@ -256,13 +319,31 @@ class Pool:
         for dial in self._dials:
             dial.cancel()
         self._dialer.host.close()
+        for connection in list(self._parting):
+            connection.close()
         self._drop(*self._idle)
 
-    async def _dial(self, timeout_s: float) -> Connection | Unknown:
+    @property
+    def _wanted(self) -> int:
+        """So many connections take turns, which keeps them all open."""
+        return _WARM_CONNECTIONS if self._steady_answers >= _STEADY_REQUESTS and self._quickest_s > _DISTANT_S else 2
+
+    def _keep_warm(self, reply: Reply, timeout_s: float) -> None:
+        """A distant client that polls dials ahead, so that no write or poll waits for a handshake."""
+        is_steady = reply.received_at - self._answered_at < _STEADY_GAP_S
+        self._steady_answers, self._answered_at = (self._steady_answers + 1) * is_steady, reply.received_at
+        self._quickest_s = min(self._quickest_s, reply.received_at - reply.sent_at)
+        if self._wanted > max(2, len(self._idle) + len(self._dials) + self._in_use) and not self._closed:
+            self._start_dialling(timeout_s).cancel()
+
+    def _start_dialling(self, timeout_s: float) -> asyncio.Future[Connection | Unknown]:
         dial = asyncio.create_task(self._dialer.connect(self._new_connection, timeout_s))
-        waiter: asyncio.Future[Connection | Unknown] = asyncio.get_running_loop().create_future()
-        self._dials[dial] = waiter
+        waiter = self._dials[dial] = asyncio.get_running_loop().create_future()
         dial.add_done_callback(self._dialled)
+        return waiter
+
+    async def _dial(self, timeout_s: float) -> Connection | Unknown:
+        waiter = self._start_dialling(timeout_s)
         try:
             return await waiter
         except asyncio.CancelledError:  # the handshake goes on, for a later request
@@ -292,8 +373,7 @@ class Pool:
 
     def _take_idle(self) -> Connection | None:
         while self._idle:
-            # The newest two take turns, so that a poll keeps a spare alive for the write that overlaps it.
-            *_, connection = islice(reversed(self._idle), 2)
+            *_, connection = islice(reversed(self._idle), self._wanted)
             idle_s = self._now() - connection.idle_since  # timers miss a suspend
             is_closing = abs(idle_s - self._server_closes_after_s) < _CLOSING_MARGIN_S
             if connection.is_open and idle_s < _MAX_IDLE_S and not is_closing:
@@ -322,6 +402,6 @@ class Pool:
 
 def _may_hang_up(reply: Reply, sent_body: bytes) -> bool:
     """Servers close without warning after a refusal that left a body unread. MinIO does after most 4xx replies."""
-    if reply.status in (409, 412) and reply.headers.get(b"server") in _WELL_MANNERED:
+    if reply.status in (403, 409, 412, 416) and reply.headers.get(b"server") in _WELL_MANNERED:
         return len(sent_body) > _WRITE_BYTES
     return reply.status >= 300 if sent_body else 400 <= reply.status < 500 and reply.status not in (404, 429)

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 CREATE: Final = "*"  # in place of an ETag: write only if there is no such object
 WHATEVER: Final = "whatever"  # in place of an ETag: write in any case. Only for an object that proves nothing
+SLOWEST_LINK_BYTES_PER_S: Final = 8 << 10  # for all of a process's transfers together
 
 
 class Hint(enum.Enum):
@@ -30,6 +31,12 @@ class Unknown(Struct, frozen=True):
     detail: str  # for people; never holds a secret
     status: int = 0
     code: str = ""  # S3's error code
+    is_timeout: bool = False
+
+    @property
+    def may_be_missing(self) -> bool:
+        """Under a narrow policy S3 hides a missing key behind a denial. Only a listing tells the two apart."""
+        return self.hint is Hint.MISSING or self.code == "AccessDenied"
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an unknown answer is neither true nor false")
@@ -41,6 +48,7 @@ class Fetched(Struct, frozen=True):
     body: bytes
     etag: str
     object_size: int
+    expiration: str = ""  # when, and by which rule, the server means to delete it
 
 
 class NotModified(Struct, frozen=True):
@@ -55,7 +63,7 @@ class Listed(Struct, frozen=True, gc=False):
     key: str
     etag: str
     size: int
-    modified: str  # ISO 8601, by the bucket's clock
+    modified: float  # Unix seconds, by the bucket's clock
 
 
 class Page(Struct, frozen=True):
@@ -69,6 +77,15 @@ class Deleted(Struct, frozen=True):
     """Every key was deleted, or was not there."""
 
 
+class Traffic(Struct):
+    """Counts the slow transfers: requests whose body, going either way, has been moving for over a second."""
+
+    moved_bytes: int = 0
+    under_way: int = 0
+    ended: int = 0
+    first_sent_at: float = 0.0  # of any request. The wait for keys and a connection before it says nothing of distance
+
+
 class Bucket(Protocol):
     """Keys are relative to the store's prefix. Each call is one request, never resent, and raises nothing.
 
@@ -77,6 +94,7 @@ class Bucket(Protocol):
     """
 
     url: str
+    traffic: Traffic
 
     def address(self) -> str:
         """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""
@@ -93,11 +111,19 @@ class Bucket(Protocol):
     ) -> Fetched | NotModified | Unknown:
         """Read the object, or up to `length` bytes of it from `start`."""
 
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
+        """Whether the server gives a checksum of the object, besides its ETag, that is these bytes'."""
+
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
         """Write if the object's ETag is `replaces`, or with `CREATE` if there is none."""
 
-    async def list(self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None) -> Page | Unknown:
-        """One page of the keys that start with `prefix` and sort after the key `after`."""
+    async def list(
+        self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None, names: int = 0
+    ) -> Page | Unknown:
+        """One page of the keys that start with `prefix` and sort after the key `after`.
+
+        `names` asks for at most that many keys and nothing else about them, which is quicker to read.
+        """
 
     async def delete(self, keys: Sequence[str], *, timeout_s: float) -> Deleted | Unknown:
         """Delete up to 1,000 keys."""

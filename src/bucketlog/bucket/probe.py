@@ -1,4 +1,4 @@
-"""Proves that a server enforces the conditions that every promise rests on.
+"""Proves that a server enforces the conditions that every promise rests on, and that it will keep the store.
 
 Each body is unique, and only evidence convicts a server: a forbidden write confirmed or read back, or a wrong read.
 """
@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.replies import REPLICATED
@@ -16,7 +17,6 @@ from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
-from bucketlog.tasks import run_all
 
 T = TypeVar("T")
 
@@ -25,10 +25,11 @@ RACES = 3  # of each kind
 _CLEANUP_TIMEOUT_S = 3.0
 
 
-async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> None:
+async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> str:
     """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time.
 
-    With `keep`, the traits under which it passed are stored for every writer to follow.
+    With `keep`, a store is about to be put there: no lifecycle rule may threaten it, and the traits under which the
+    server passed are stored for every writer to follow. It returns when and why the probe's objects would expire.
     """
     probe = _Probe(bucket, env, timeout_s)
     clean_up_s = min(timeout_s, _CLEANUP_TIMEOUT_S)
@@ -40,6 +41,7 @@ async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s
         raise
     finally:
         await probe.clean_up(clean_up_s)
+    return probe.expiration
 
 
 class _Probe:
@@ -52,11 +54,27 @@ class _Probe:
         self._traits = bucket.traits if isinstance(bucket, S3Bucket) else None
         self._bodies_made = 0
         self._may_have_written = False
+        self.expiration = ""
 
     async def run(self, keep: bool) -> None:
-        await run_all(map(self._test, self._keys))  # at once, since some servers take seconds over each race
-        if keep and self._traits:
-            await self._settle(Action.PROBE, self._traits.publish)
+        # At once, since some servers take seconds over each race. And each to its end, or a PUT could outlive its key.
+        ends = await asyncio.gather(*map(self._test, self._keys), return_exceptions=True)
+        if failures := [end for end in ends if end is not None]:
+            raise max(failures, key=lambda failure: isinstance(failure, JoinRefused))
+        if keep and isinstance(self._bucket, S3Bucket):
+            await self._require_lasting(self._bucket)
+            await self._settle(Action.PROBE, self._bucket.traits.publish)
+
+    async def _require_lasting(self, bucket: S3Bucket) -> None:
+        async def attempt(wait_s: float) -> str | Unknown:
+            rules = await bucket.configuration("lifecycle", "LifecycleConfiguration", timeout_s=wait_s)
+            if isinstance(rules, Unknown):  # some servers ignore the question
+                return "" if rules.status in (200, 400, 404, *lifecycle.HIDDEN) else rules
+            return lifecycle.threat_in(rules, bucket.location.prefix)
+
+        if threat := lifecycle.threat_of(self.expiration) or await self._settle(Action.READ, attempt):
+            problem = f"The objects of a store in {bucket.url} would be lost: {threat}"
+            raise JoinRefused(problem, advice=lifecycle.EXEMPT_THE_STORE)
 
     async def _test(self, key: str) -> None:
         first = await self._race(key, None)
@@ -116,6 +134,8 @@ class _Probe:
 
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
+        if isinstance(found, Fetched):
+            self.expiration, found = self.expiration or found.expiration, replace(found, expiration="")
         if isinstance(found, Unknown) and found.code == REPLICATED:
             raise JoinRefused(f"Saved writes could be lost in {self._bucket.url}: {found.detail}.")
         if isinstance(found, Unknown) or (isinstance(found, Fetched) and (found.body in sent or found == old)):
@@ -139,7 +159,7 @@ class _Probe:
                 )
                 if isinstance(found, Unknown):
                     return found
-                if found == want:
+                if (replace(found, expiration="") if isinstance(found, Fetched) else found) == want:
                     return None
                 if isinstance(found, NotModified) or found.body in (outdated.body, current.body):
                     raise self._unsafe(flaw)

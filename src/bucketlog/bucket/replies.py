@@ -54,7 +54,8 @@ def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | No
     end = size if length is None else min(size, start + length)
     if first > start or first + len(reply.body) < end or 0 < start >= size:
         return _not_s3(reply, "it lacks the bytes that were asked for")
-    return Fetched(reply.body[start - first : end - first], etag, size)
+    expiration = reply.headers.get(b"x-amz-expiration", b"").decode("latin-1")
+    return Fetched(reply.body[start - first : end - first], etag, size, expiration and _printable(expiration))
 
 
 def read_put(reply: Reply) -> Stored | Unknown:
@@ -64,7 +65,7 @@ def read_put(reply: Reply) -> Stored | Unknown:
     return Stored(etag)
 
 
-def read_list(reply: Reply, store_prefix: str, prefix: str) -> Page | Unknown:
+def read_list(reply: Reply, store_prefix: str, prefix: str, keys_only: bool = False) -> Page | Unknown:
     # Building a tree of the entries would be the larger part of a combiner's work, so only the rest is parsed as XML.
     before, opening, rest = reply.body.partition(b"<Contents>")
     contents, _, after = rest.rpartition(b"</Contents>")
@@ -75,10 +76,18 @@ def read_list(reply: Reply, store_prefix: str, prefix: str) -> Page | Unknown:
     if truncated != "false" and not (truncated == "true" and token):
         return _not_s3(reply, "it does not say whether more keys follow")
     try:
-        entries = _entries(opening + contents, listing.findtext("EncodingType") == "url", store_prefix, prefix)
+        is_encoded = listing.findtext("EncodingType") == "url"
+        entries = (_keys if keys_only else _entries)(opening + contents, is_encoded, store_prefix, prefix)
     except (ValueError, SyntaxError):  # ElementTree's error is the latter
         return _not_s3(reply, "an entry is malformed or outside the prefix")
     return Page(entries, token if truncated == "true" else None)
+
+
+def _keys(contents: bytes, url_encoded: bool, store_prefix: str, prefix: str) -> list[Listed]:
+    keys = [part[: part.find("<")] for part in contents.decode().split("<Key>")[1:]]
+    if not all(key.startswith(store_prefix + prefix) for key in keys[:1]) or b"%" in contents:
+        return _entries(contents, url_encoded, store_prefix, prefix)  # the server has escaped something
+    return [Listed(key[len(store_prefix) :], "", 0, 0) for key in keys]
 
 
 def _entries(contents: bytes, url_encoded: bool, store_prefix: str, prefix: str) -> list[Listed]:
@@ -95,9 +104,9 @@ def _entries(contents: bytes, url_encoded: bool, store_prefix: str, prefix: str)
             key = unquote_plus(key)
         if not key.startswith(wanted):
             raise ValueError(key)
-        datetime.fromisoformat(modified)  # a listing has no checksum, and one with a garbled date is a failed read
+        at = datetime.fromisoformat(modified).timestamp()  # a listing with a garbled date is a failed read
         if len(key) > skip:  # consoles make an empty object to stand for the store's folder
-            entries.append(Listed(key[skip:], _quoted(etag), int(size), modified))
+            entries.append(Listed(key[skip:], _quoted(etag), int(size), at))
     return entries
 
 

@@ -13,10 +13,22 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from bucketlog.bucket import replies
+from bucketlog.bucket.checksums import has_checksum_of
 from bucketlog.bucket.credentials import Credentials, Resolver
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
-from bucketlog.bucket.interface import CREATE, WHATEVER, Deleted, Fetched, Hint, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.interface import (
+    CREATE,
+    WHATEVER,
+    Deleted,
+    Fetched,
+    Hint,
+    NotModified,
+    Page,
+    Stored,
+    Traffic,
+    Unknown,
+)
 from bucketlog.bucket.settings import (
     Endpoint,
     Settings,
@@ -67,12 +79,16 @@ class S3Bucket:
         self._resolver = Resolver(self.location.bucket, self._environ, env, self._signing_time)
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
+        self.traffic = Traffic()
         self.traits = TraitSource(self, env)
 
     @property
     def settings(self) -> Settings | None:
         """Known once a request has been sent."""
         return self._resolver.settings
+
+    def has_current_keys(self) -> bool:
+        return self._resolver.has_current_keys()
 
     def address(self) -> str:
         return f"{self.settings and self.settings.endpoint} {self.url}"
@@ -122,6 +138,11 @@ class S3Bucket:
 
         return await self._request("GET", key, {}, headers, b"", timeout_s, read)
 
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
+        asking = {"x-amz-checksum-mode": "ENABLED"}  # a reply to a range has none
+        said = await self._request("GET", key, {}, asking, b"", timeout_s, lambda reply: reply.headers)
+        return not isinstance(said, Unknown) and await self._env.offload(partial(has_checksum_of, body, said))
+
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
         if replaces not in (CREATE, WHATEVER) and not replies.ETAG.fullmatch(replaces):
             return Unknown(Hint.UNSENT, f"{replaces!r} is not an ETag")  # a server might skip such a condition
@@ -129,7 +150,7 @@ class S3Bucket:
         if isinstance(traits, Unknown):
             return traits
         answer = await self._request("PUT", key, {}, traits.put_headers(replaces), body, timeout_s, replies.read_put)
-        if isinstance(answer, Unknown) and answer.code == "AccessDenied":
+        if isinstance(answer, Unknown) and answer.code.startswith(("AccessDenied", "KMS.")):
             self.traits.doubt()
         return answer
 
@@ -152,14 +173,18 @@ class S3Bucket:
         read = partial(replies.read_configuration, root_tag=root_tag)
         return await self._request("GET", None, {name: ""}, {}, b"", timeout_s, read)
 
-    async def list(self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None) -> Page | Unknown:
+    async def list(
+        self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None, names: int = 0
+    ) -> Page | Unknown:
         root = self.location.prefix
         query = {"encoding-type": "url", "list-type": "2", "prefix": root + prefix}
+        if names:
+            query["max-keys"] = str(names)
         if token is not None:
             query["continuation-token"] = token
         elif after:
             query["start-after"] = root + after
-        read = partial(replies.read_list, store_prefix=root, prefix=prefix)
+        read = partial(replies.read_list, store_prefix=root, prefix=prefix, keys_only=bool(names))
         return await self._request("GET", None, query, {}, b"", timeout_s, read)
 
     def time(self) -> float | None:
@@ -221,6 +246,8 @@ class S3Bucket:
             self._resolver.rejected()
             if refusal.code == "ExpiredToken" and self._resolver.renewable:
                 return replace(refusal, hint=Hint.FAILED)
+        if refusal.code == "AccessDenied":
+            self._resolver.denied()
         if refusal.code == "TemporaryRedirect":
             target = replies.redirect_target(reply, key_path)
             if target and target.tls >= settings.endpoint.tls:
@@ -237,7 +264,8 @@ class S3Bucket:
         if self._pool is None or self._pool.endpoint != endpoint:
             if self._pool is not None:
                 self._pool.close()
-            self._pool = Pool(Dialer(endpoint, proxy_for(self._environ, endpoint), settings.ca_bundle), self._env.now)
+            dialer = Dialer(endpoint, proxy_for(self._environ, endpoint), settings.ca_bundle)
+            self._pool = Pool(dialer, self._env.now, self.traffic)
         return self._pool
 
     def _signing_time(self) -> float:

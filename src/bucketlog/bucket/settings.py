@@ -20,6 +20,7 @@ _PLAIN_REGION = r"(us|eu|ap|sa|ca|me|af|il|mx)-[a-z]+-\d+"  # in AWS's standard 
 _PLAIN_SETTING = r"region|endpoint_url|ca_bundle|output|cli_\w+|aws_(access_key_id|secret_access_key|session_token)"
 _CREDENTIAL_SETTING = r"(role|sso|credential|login|web_identity|mfa)_\w+|source_profile|external_id|duration_seconds"
 _UNUSUAL_VARIABLES = ("AWS_USE_", "AWS_IGNORE_", "AWS_S3_", "AWS_DEFAULTS_MODE", "AWS_DEFAULT_PROFILE", "AWS_DATA_PATH")
+FILES = {"config": "AWS_CONFIG_FILE", "credentials": "AWS_SHARED_CREDENTIALS_FILE"}
 
 
 class Location(Struct, frozen=True):
@@ -108,9 +109,17 @@ def plain_profile_keys(environ: Mapping[str, str]) -> tuple[str, str, str] | Non
     profile = _plain_profile(environ) or {}
     if "AWS_WEB_IDENTITY_TOKEN_FILE" in environ or not all(re.fullmatch(_PLAIN_SETTING, name) for name in profile):
         return None
-    keys = _read_file(environ, "AWS_SHARED_CREDENTIALS_FILE", "credentials").get(_profile_name(environ), {})
+    keys = read_file(environ, "credentials").get(_profile_name(environ), {})
     key_id, secret = keys.get("aws_access_key_id"), keys.get("aws_secret_access_key")
     return (key_id, secret, keys.get("aws_session_token", "")) if profile and key_id and secret else None
+
+
+def plain_credential_process(environ: Mapping[str, str]) -> str | None:
+    """The profile's command, unless any setting might make botocore prefer another source."""
+    others = _plain_profile(environ) or {}
+    command = others.pop("credential_process", None)
+    is_alone = all(re.fullmatch(_PLAIN_SETTING, name) and not name.startswith("aws_") for name in others)
+    return command if is_alone and "AWS_WEB_IDENTITY_TOKEN_FILE" not in environ else None
 
 
 def proxy_for(environ: Mapping[str, str], endpoint: Endpoint) -> Proxy | None:
@@ -177,18 +186,22 @@ def _profile_name(environ: Mapping[str, str]) -> str:
 
 def _plain_profile(environ: Mapping[str, str]) -> dict[str, str] | None:
     """The profile's settings in both files. None if botocore might read a variable or a section's name otherwise."""
-    config, name = _read_file(environ, "AWS_CONFIG_FILE", "config"), _profile_name(environ)
+    config, name = read_file(environ, "config"), _profile_name(environ)
     is_plain = all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in config)
     if not is_plain or any(variable.startswith(_UNUSUAL_VARIABLES) for variable in environ):
         return None
     titles = (f"profile {name}", "default") if name == "default" else (f"profile {name}",)
     configured = next((config[title] for title in reversed(config) if title in titles), {})
-    return configured | _read_file(environ, "AWS_SHARED_CREDENTIALS_FILE", "credentials").get(name, {})
+    return configured | read_file(environ, "credentials").get(name, {})
 
 
-def _read_file(environ: Mapping[str, str], variable: str, usual_name: str) -> dict[str, dict[str, str]]:
-    path = os.path.expanduser(environ.get(variable) or f"{environ.get('HOME') or '~'}/.aws/{usual_name}")
-    if not os.path.isfile(path := os.path.expandvars(path)):
+def aws_path(environ: Mapping[str, str], name: str) -> str:
+    path = environ.get(FILES.get(name, "")) or f"{environ.get('HOME') or '~'}/.aws/{name}"
+    return os.path.expandvars(os.path.expanduser(path))
+
+
+def read_file(environ: Mapping[str, str], name: str) -> dict[str, dict[str, str]]:
+    if not os.path.isfile(path := aws_path(environ, name)):
         return {}
     import configparser
 

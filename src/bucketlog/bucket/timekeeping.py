@@ -19,13 +19,15 @@ _MONTHS = [b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep
 SETTLE_S: Final = 30.0  # dates that nothing bears out are used after this long,
 PROOF_S: Final = 3600.0  # and overrule the other sources after this long
 MARGIN_S: Final = 60.0  # a stored time that is further ahead than this came from a wrong clock
-_AGREEMENT_S: Final = 3.0  # a date is rounded down to the second, and takes a while to arrive
+_AGREEMENT_S: Final = 3.0  # a date is rounded to the second, and takes a while to arrive
+_ROUNDING_S: Final = 1.0  # S3 rounds its dates up and other servers down, and no reply tells which
+STAMP_KEPT_S: Final = 60.0  # in which two clocks drift apart by less than a request takes
 
 
 class BucketClock:
-    """Keeps the best lower bound, so it never runs ahead of the bucket.
+    """The time at which the bucket's dates tick over. If it rounds them up, that is a second ahead of its clock.
 
-    A Date is rounded down to the second: replies at different moments of a second narrow the error to their latency.
+    Replies at different moments of a second narrow the error to their latency.
     """
 
     def __init__(self) -> None:
@@ -72,6 +74,7 @@ class Timekeeper:
         self._used_offset_s: float | None = None
         self._newest_offset_s = math.inf
         self._steady_since = math.inf  # when the run of replies that agree with the newest began
+        self._stamp, self._stamp_heard_at = -math.inf, -math.inf
 
     def note_reply(self) -> None:
         if (date := self.bucket.time()) is None:
@@ -95,11 +98,20 @@ class Timekeeper:
         self._used_offset_s = self._trusted_offset_s = offset_s
         self._wall_error_s = error_s
 
+    def note_stamp(self, stamp: float) -> None:
+        """A time that the bucket has just given without rounding it. Its clock has reached that, whatever its dates."""
+        if self.is_settled and _agree(stamp, self.latest()):
+            self._stamp, self._stamp_heard_at = stamp, self._env.now()
+
     @property
     def is_settled(self) -> bool:
         """Whether two sources agree. If one of this machine's own has jumped, the next reply shows which."""
         by_wall = self._env.wall_time() + self._wall_error_s
         return self._trust is not Trust.NONE and _agree(by_wall, self._env.now() + self._trusted_offset_s)
+
+    @property
+    def is_proven(self) -> bool:
+        return self._trust is Trust.PROVEN and self.is_settled
 
     @property
     def has_heard(self) -> bool:
@@ -113,11 +125,12 @@ class Timekeeper:
 
     def present(self) -> float:
         """What jobs are dated by. Unlike `time`, it does not follow a jump that this machine contradicts."""
-        return self.earliest() if self.is_settled else self.time()
+        return self.earliest() if self.is_settled else self.time() - _ROUNDING_S
 
     def earliest(self) -> float:
         """It is no earlier than this, so what is due by then may start."""
-        return min(self._candidates())
+        dated, since_s = min(self._candidates()), self._env.now() - self._stamp_heard_at
+        return max(dated - _ROUNDING_S, min(dated, self._stamp + since_s) if since_s < STAMP_KEPT_S else -math.inf)
 
     def latest(self) -> float:
         """It is no later than this, so what must be kept for a while is counted from here."""
@@ -128,7 +141,7 @@ class Timekeeper:
         times = [self.time(), *self._candidates()]
         if self._trust is not Trust.PROVEN:
             times.append(self._env.wall_time())
-        return min(times), max(times)
+        return min(times) - _ROUNDING_S, max(times)
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""

@@ -1,7 +1,6 @@
 """How every writer must word its PUTs at one place: the encryption that was chosen, and what the probe learnt.
 
-They are an object of their own, since a 0.1.0 writer would drop a new field of `head`. A checkout notes them when it
-joins, so its writes spend no request on them.
+A checkout notes them when it joins, so its writes spend no request on them.
 """
 
 import math
@@ -14,6 +13,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.bucket.checksums import checked_json, with_checksum
 from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Stored, Unknown
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused
@@ -25,7 +25,7 @@ SSE_HEADER: Final = "x-amz-server-side-encryption"
 _REREAD_GAP_S = 60.0
 
 
-class Traits(Struct, frozen=True, omit_defaults=True):
+class Traits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     sse: str | None = None
     sse_kms_key_id: str | None = None
     bare_etags: bool = False  # the server matches `If-Match` only without its quotes
@@ -37,7 +37,7 @@ class Traits(Struct, frozen=True, omit_defaults=True):
             if self.sse != KMS:
                 raise InvalidInput("A KMS key needs the encryption aws:kms. Add --sse aws:kms, or sse='aws:kms'.")
             if not isinstance(key, str) or not re.fullmatch(r"[\w:/.-]{1,2048}", key, re.ASCII):
-                raise InvalidInput("The KMS key must be given by its id, alias or ARN.")
+                raise InvalidInput("The KMS key must be given by its ARN.")
 
     def put_headers(self, replaces: str) -> dict[str, str]:
         headers = {SSE_HEADER: self.sse} if self.sse else {}
@@ -59,14 +59,21 @@ class TraitSource:
         self._bucket = bucket
         self._env = env
         self.known: Traits | None = None
-        self.origin: TraitSource | None = (
-            None  # whose encryption a new copy of a store takes, if it has none of its own
-        )
+        self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
         self._read_at = -math.inf
         self._note: Path | None = None
 
     def choose(self, traits: Traits) -> None:
+        """For a new store. With no key, or with an alias, KMS would pick one from the account of whoever writes."""
+        if traits.sse == KMS and not (traits.sse_kms_key_id or "").startswith("arn:"):
+            raise InvalidInput(
+                "With aws:kms, give the key's ARN, which means the same key in every account",
+                advice="Add --sse-kms-key-id arn:aws:kms:REGION:ACCOUNT:key/ID, or sse_kms_key_id=.",
+            )
+        self.try_out(traits)
+
+    def try_out(self, traits: Traits) -> None:
         self.known, self._is_chosen = traits, True
 
     def recall(self, folder: Path) -> None:
@@ -112,23 +119,24 @@ class TraitSource:
             wanted = self.known = replace(stored, bare_etags=wanted.bare_etags or stored.bare_etags)
         if wanted == stored:
             return None
-        replaces = CREATE if stored is None else WHATEVER
-        return await self._bucket.put(TRAITS, msgspec.json.encode(wanted), replaces=replaces, timeout_s=timeout_s)
+        body, replaces = with_checksum(msgspec.json.encode(wanted)), CREATE if stored is None else WHATEVER
+        return await self._bucket.put(TRAITS, body, replaces=replaces, timeout_s=timeout_s)
 
     async def _read(self, timeout_s: float) -> Traits | Unknown | None:
-        """People may edit the object, so it has no checksum. Two answers must agree instead, even on absence."""
+        """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
         if isinstance(first, Unknown):
-            if first.hint is not Hint.MISSING and first.code != "AccessDenied":  # S3 may hide a missing key
+            if not first.may_be_missing:
                 return first
             page = await self._bucket.list(TRAITS, timeout_s=timeout_s)
             if isinstance(page, Unknown):
                 return page
             return first if page.next_token or any(entry.key == TRAITS for entry in page.entries) else None
-        second = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-        if not isinstance(second, Fetched) or second != first:
+        body = first.body if isinstance(first, Fetched) else b""
+        if not checked_json(body) and (second := await self._bucket.get(TRAITS, timeout_s=timeout_s)) != first:
             return second if isinstance(second, Unknown) else Unknown(Hint.FAILED, f"two reads of {TRAITS} differ")
         try:
-            return msgspec.json.decode(second.body, type=Traits)
+            return msgspec.json.decode(checked_json(body) or body, type=Traits)
         except msgspec.DecodeError as error:
-            return Unknown(Hint.DENIED, f"{self._bucket.url}/{TRAITS} is not valid ({error})", code="BadSettings")
+            why = "it fails its checksum, which an edit must take out" if b'"checksum"' in body else error
+            return Unknown(Hint.DENIED, f"{self._bucket.url}/{TRAITS} is not valid ({why})", code="BadSettings")

@@ -1,49 +1,41 @@
 """The one door to the log for the layers above, with the names from below it that they need."""
 
-from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S, BorrowedFence, Checkout, borrowing_writes
-from bucketlog.local.copy import LocalView
-from bucketlog.local.folder import kept_copies
-from bucketlog.replica.budget import Polling, uncounted_pace_s
-from bucketlog.replica.replica import NOT_RESTORED
-from bucketlog.replica.residence import anchored_at, find_moved, has_remains, is_at, new_home, not_home
-from bucketlog.replica.restore import read_manifest, read_part
-from bucketlog.replica.rounds import list_rounds, read_attachments, read_rounds, read_segment
-from bucketlog.replica.trail import Stretch, extend_trail
-from bucketlog.writer.doubts import as_errand, naming_writes, write_ids
-from bucketlog.writer.large import LargeWrite, Overtaken
-from bucketlog.writer.pacing import turnaround_s
-from bucketlog.writer.pending import CLOSED, Fence
-
-__all__ = [
-    "CLOSED",
-    "DEFAULT_TIMEOUT_S",
-    "NOT_RESTORED",
-    "BorrowedFence",
-    "Checkout",
-    "Fence",
-    "LargeWrite",
-    "LocalView",
-    "Overtaken",
-    "Polling",
-    "Stretch",
-    "anchored_at",
-    "as_errand",
-    "borrowing_writes",
-    "extend_trail",
-    "find_moved",
-    "has_remains",
-    "is_at",
-    "kept_copies",
-    "list_rounds",
-    "naming_writes",
-    "new_home",
-    "not_home",
-    "read_attachments",
-    "read_manifest",
-    "read_part",
-    "read_rounds",
-    "read_segment",
-    "turnaround_s",
-    "uncounted_pace_s",
-    "write_ids",
-]
+from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S as DEFAULT_TIMEOUT_S
+from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
+from bucketlog.checkout.checkout import Checkout as Checkout
+from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
+from bucketlog.local.copy import LocalView as LocalView
+from bucketlog.local.folder import kept_copies as kept_copies
+from bucketlog.replica.budget import Polling as Polling
+from bucketlog.replica.budget import share_of_polls as share_of_polls
+from bucketlog.replica.bulletin import Interest as Interest
+from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
+from bucketlog.replica.residence import anchored_at as anchored_at
+from bucketlog.replica.residence import describe_copy as describe_copy
+from bucketlog.replica.residence import find_moved as find_moved
+from bucketlog.replica.residence import has_remains as has_remains
+from bucketlog.replica.residence import new_home as new_home
+from bucketlog.replica.residence import not_home as not_home
+from bucketlog.replica.residence import note_whereabouts as note_whereabouts
+from bucketlog.replica.residence import original_of as original_of
+from bucketlog.replica.residence import recall_whereabouts as recall_whereabouts
+from bucketlog.replica.residence import require_format as require_format
+from bucketlog.replica.restore import read_manifest as read_manifest
+from bucketlog.replica.restore import read_part as read_part
+from bucketlog.replica.rounds import list_rounds as list_rounds
+from bucketlog.replica.rounds import read_attachments as read_attachments
+from bucketlog.replica.rounds import read_rounds as read_rounds
+from bucketlog.replica.rounds import read_segment as read_segment
+from bucketlog.replica.trail import Stretch as Stretch
+from bucketlog.replica.trail import extend_trail as extend_trail
+from bucketlog.writer.doubts import as_errand as as_errand
+from bucketlog.writer.doubts import left_in_doubt as left_in_doubt
+from bucketlog.writer.doubts import naming_writes as naming_writes
+from bucketlog.writer.doubts import witnessed_by as witnessed_by
+from bucketlog.writer.doubts import write_ids as write_ids
+from bucketlog.writer.large import LargeWrite as LargeWrite
+from bucketlog.writer.large import Overtaken as Overtaken
+from bucketlog.writer.large import Untouched as Untouched
+from bucketlog.writer.pending import CLOSED as CLOSED
+from bucketlog.writer.pending import Fence as Fence
+from bucketlog.writer.timing import turnaround_s as turnaround_s

@@ -12,23 +12,29 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Deadline, logger
 from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored
 from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable
+from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.follower import Follower, keep_compact
-from bucketlog.replica.replica import NOT_RESTORED, Replica
+from bucketlog.protocol.write_state import WriteState
+from bucketlog.replica.announced import fetch_announced
+from bucketlog.replica.bulletin import Bulletin
+from bucketlog.replica.log import Log
+from bucketlog.replica.replica import NOT_RESTORED
+from bucketlog.replica.residence import require_format
 from bucketlog.replica.restore import restore, view_at
-from bucketlog.tasks import Progress, retrieve_failure, stop
+from bucketlog.replica.tidying import keep_compact
+from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.doubts import Doubts
-from bucketlog.writer.large import LargeWrite
+from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.pending import CLOSED, Fence
 
 if TYPE_CHECKING:
     from bucketlog.writer.commit import Committer
-    from bucketlog.writer.writer import Writer
+    from bucketlog.writer.driver import Writer
 
 T = TypeVar("T")
 
@@ -41,6 +47,8 @@ borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this
 class BorrowedFence:
     """A fence on a write that may be no part of its lease's work, so that the holder should let the write finish."""
 
+    clock: JobClock | None  # of that work
+
 
 class Health(NamedTuple):
     """What one process knows of the log and of its own copy, at one moment."""
@@ -52,11 +60,12 @@ class Health(NamedTuple):
     head_requests: int
     slowdown: float  # by how much failures have stretched its polls
     pace_s: float  # between a machine's polls, by the store's budget
+    is_behind: bool  # the log is busy, and its polls are late, as on a full link
     is_awake: bool
     is_damaged: bool
     error: Error | None  # why the last poll could not be applied, if waiting will not help
-    is_combining: bool
-    has_role: bool  # of the combiner, even if it only stands by
+    is_combining: bool  # for several writers
+    has_role: bool  # of the combiner, however few post
     swapped_round: int  # the last round that it made
     sealed_key: str | None  # the last segment that it uploaded
 
@@ -74,19 +83,22 @@ class Checkout:
         self.env = env = client.env
         self.timeout_s = client.patience_s
         self._local = local = LocalCopy(folder, env, store_id)
-        self._replica = replica = Replica(client, local, store_id)
-        self._follower = follower = Follower(replica, local, client, interval_s)
+        self._log = log = Log(client, local, store_id, interval_s)
+        self._replica, self._poller = replica, poller = log.replica, log.poller
         self._access = _WriteAccess(folder, client)
+        self._doubts = Doubts(folder)
+        self._saved_by_host: Decision | None = None
+        self._is_write_expected = False
         self._is_closing = False
-        self._is_following = False
         self._is_closed = False
-        self._background: dict[asyncio.Task[None], None] = {}
+        self._background = Children()
         self._readings: dict[asyncio.Task[Any], None] = {}
 
         # Following the log.
-        self.changed, self.poll, self.rounds = replica.changed, replica.poll, replica.rounds
-        self.changes_in = replica.changes_in
-        self.watching, self.wake, self.note_read = follower.watching, follower.wake, follower.note_read
+        self.changed, self.poll, self.rounds = replica.changed, poller.poll, log.rounds
+        self.changes_in, self.want_fresh = log.changes_in, poller.want_fresh
+        self.watching, self.wake, self.note_read = poller.watching, poller.wake, poller.note_read
+        self.rest = poller.rest
         # What this machine holds, with no claim that it is current.
         self.status, self.view = local.status, local.view
         self.frames_after, self.recent_frames = local.frames_after, local.recent_frames
@@ -96,7 +108,6 @@ class Checkout:
         self.check, self.compact, self.purge = local.check, local.compact, local.purge
         self.disk_bytes, self.view_at = local.disk_bytes, partial(view_at, client, local)
         # Writing.
-        self.require_home = partial(replica.residence.require, self.head)
         self.require_write_access = self._access.require
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
@@ -108,7 +119,7 @@ class Checkout:
     def _committer(self) -> "Committer":
         from bucketlog.writer.commit import Committer  # a command that only reads need not load the write side
 
-        committer = Committer(self.client, self._local, self._replica, Doubts(self.folder))
+        committer = Committer(self.client, self._local, self._log, self._doubts)
         committer.is_closed = self._is_closing
         return committer
 
@@ -122,13 +133,29 @@ class Checkout:
         return self.client.bucket
 
     @property
+    def bulletin(self) -> Bulletin | None:
+        """What this machine's processes share, if they can."""
+        return self._replica.bulletin
+
+    @property
     def health(self) -> Health:
         """Makes no request. Safe from any thread."""
-        replica, follower, writer = self._replica, self._follower, self._writer
-        seen = replica.header, replica.head, replica.etag, replica.confirmed_at, replica.last_sent, replica.slowdown()
-        roles = (writer.is_combining, writer.role.is_holder) if writer else (False, False)
-        written = *roles, replica.swapped_round, writer.builder.sealer.last_key if writer else ""
-        return Health(*seen, follower.pace_s, follower.is_awake, replica.is_damaged, follower.error, *written)
+        replica, known, poller, writer = self._replica, self._replica.known, self._poller, self._writer
+        seen = known.header, known.head, known.etag, known.confirmed_at, replica.requests.count
+        pace = poller.schedule.slowdown, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
+        polls = poller.is_awake, replica.is_damaged, poller.error
+        has_role = writer is not None and known.combining.combiner == writer.machine.id
+        written = known.swapped_round, writer.rounds.builder.sealer.last_key if writer else ""
+        is_combining = has_role and known.combining.is_shared and self.env.now() - known.advanced_at < 1
+        return Health(*seen, *pace, *polls, is_combining, has_role, *written)
+
+    @property
+    def poll_overdue_at(self) -> float:
+        """When a checkout that is awake should have heard from the bucket again."""
+        heard_at = self._replica.known.confirmed_at
+        with suppress(Error):  # another process may be polling for this one
+            heard_at = max(heard_at, ((status := self.status()) and status.confirmed_at) or -math.inf)
+        return heard_at + 2 * self._poller.schedule.interval_s(self._replica.known.pace_s(self.env.tuning))
 
     @property
     def was_denied_writes(self) -> bool:
@@ -136,28 +163,22 @@ class Checkout:
 
     def was_troubled(self) -> bool:
         """Whether its reads of `head` have just been failing or hanging."""
-        return self._replica.failures.was_troubled(self.env.now())
-
-    def awake_on_machine(self) -> int:
-        """How many checkouts share their polls with this one, itself included."""
-        return self._replica.bulletin.awake_checkouts() if self._replica.bulletin else 1
+        return self._poller.schedule.was_troubled(self.env.now())
 
     def show_restores(self, progress: Progress) -> None:
         self._replica.catch_up.progress = progress
 
     def follow(self) -> None:
         """Keep up with the log until closed."""
-        if not self._is_following and not self._is_closing:
-            self._is_following = self._committer.writer.is_staying = True
-            self.in_background(self._follower.run())
+        if not self._poller.schedule.is_following and not self._is_closing:
+            self._committer.writer.machine.following_since = self.env.now()
+            self._poller.follow()
             self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
+            self.in_background(fetch_announced(self._replica, self.client))
 
     def in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work` until it ends or the checkout is closed."""
-        task = asyncio.create_task(work)
-        self._background[task] = None
-        task.add_done_callback(self._background.pop)
-        return task
+        return self._background.start(work)
 
     @property
     def position(self) -> Position:
@@ -168,27 +189,40 @@ class Checkout:
 
     async def sync(self) -> Position:
         """Reach a position that was current after this call began."""
-        await self.while_progressing(self._replica.sync())
+        is_for_a_write, self._is_write_expected = self._is_write_expected, False
+        await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
 
-    async def head(self) -> Head:
-        """Like `sync`, giving all of `head`."""
-        return await self.while_progressing(self._replica.whole_head())
+    def expect_a_write(self) -> None:
+        """For a caller that plans its write from what it reads: the next `sync` serves the write too."""
+        self._is_write_expected = True
+        self._poller.schedule.put_off(self.env.now())
+
+    async def head(self, *, only_index: bool = False) -> Head:
+        """Like `sync`, giving all of `head`. With `only_index` it is a hint, and may have no rounds."""
+        return await self.while_progressing(self._log.index_of_head() if only_index else self._log.whole_head())
 
     async def while_progressing(self, reading: Awaitable[T]) -> T:
-        """Raises `Unavailable` once a whole timeout passes in which no new object arrives."""
+        """Raises `Unavailable` once a whole timeout passes in which no object arrives, and no slow one moves."""
         task = asyncio.ensure_future(reading)
         task.add_done_callback(retrieve_failure)
         self._readings[task] = None
+        headway = self.client.headway()
         try:
             while not self._is_closed:
                 progress, began_at = self.client.progress, self.env.now()
-                if (await asyncio.wait([task], timeout=self.timeout_s))[0]:
+                with suppress(TimeoutError):
+                    async with self.env.timeout(self.timeout_s):
+                        await asyncio.wait([task])
+                if task.done():
                     if task.cancelled():
                         break
                     return task.result()
-                was_frozen = self.env.now() - began_at > self.timeout_s + _FROZEN_S  # as a job is through an outage
-                if self.client.progress == progress and not was_frozen:
+                # As by Ctrl-Z. A job's timeout has allowed for that already.
+                was_frozen = self.env.now() - began_at > self.timeout_s + _FROZEN_S and not current_clock()
+                if self.client.progress != progress:
+                    headway = self.client.headway()
+                elif not (was_frozen or headway.was_made()):
                     raise self.client.unavailable(f"catch up with {self.bucket.url}")
             raise Error(CLOSED)
         finally:
@@ -200,37 +234,43 @@ class Checkout:
         """The local copy, if it may answer without asking the bucket. Safe from any thread."""
         if self._replica.is_damaged:
             return None
-        view = self._local.view()
-        if (header := self._replica.header) and view.position.round < header.position.round:
-            return None  # it lacks a write that this process saved
-        if self._local.unapplied.reach_past(view.position.round):
-            return None  # or that another process of this checkout did
+        owed, view = self._local.unapplied.highest(), self._local.view()
+        if view.position.round < max(owed, self._replica.known.round):
+            return None  # it lacks a write that some process of this checkout saved
+        if owed:
+            self._local.unapplied.forget_through(view.position.round)
         if max_staleness_s is None:
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None
 
     async def read(self, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
-        was_idle = self._follower.note_read()
+        was_idle = self._poller.note_read()
 
         async def read_once() -> T:
             try:
                 if (view := self.fresh_view(max_staleness_s)) is None and max_staleness_s and self._replica.bulletin:
                     await self.while_progressing(self._replica.take_news())
                     view = self.fresh_view(max_staleness_s)
+                if view is None and max_staleness_s and self._replica.requests.is_behind(self._replica.known):
+                    called_at = self.env.moment()  # the poll under way may be recent enough, and the next is far off
+                    await self.while_progressing(self._poller.landing())
+                    view = self.fresh_view(max_staleness_s + self.env.age_s(called_at))
+                if view is None:
+                    await self.sync()
             finally:
-                if was_idle:  # only now, so that the follower shares the request below
-                    self._follower.wake()
-            if view is None:
-                await self.sync()
+                if was_idle:  # only now, or the poller would send a request of its own
+                    self._poller.wake()
             return reader(view or self._local.view())
 
         return await self.repairing(read_once)
 
     async def repairing(self, work: Callable[[], Awaitable[T]]) -> T:
         """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more."""
-        with self.noting_damage():
+        try:
             return await work()
+        except Corrupt as error:
+            self.note_damage(error)
         await self.sync()
         return await work()
 
@@ -248,24 +288,35 @@ class Checkout:
             return
         if not self._replica.is_damaged:
             logger.warning("%s. It will be repaired from the bucket.", error.problem)
-        self._replica.is_damaged = True
+        self._replica.note_damage()
+
+    async def require_home(self) -> None:
+        """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
+        await self._replica.residence.require(self.head)
+        with self.noting_damage():
+            if (seen := self._replica.known.header or self.status()) and seen.origins is None:
+                require_format(self.bucket, await self.head())
 
     async def commit(
         self,
         request: Request,
         fences: Sequence[Fence] = (),
         timeout_s: float | None = None,
-        large: LargeWrite | None = None,
+        large: LargeWrite | Untouched | None = None,
     ) -> Decision:
-        """Save the request, or raise. When it returns, the local copy holds the write."""
-        write = object()
-        if any(isinstance(fence, BorrowedFence) for fence in fences):
+        """Save the request, or raise. Every later `read` shows the write, but `view` and `position` may be behind."""
+        if saved := self._saved_by_host:
+            self._saved_by_host = None
+            return await self._committer.adopt(saved, request)
+        write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
+        if clocks:
             borrowing_writes[write] = fences
         try:
-            await self.require_home()
-            if self._access.is_doubted:
-                await self._access.require()
-            return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
+            with on_clock(slowest(clocks)):
+                await self.require_home()
+                if self._access.is_doubted:
+                    await self._access.require()
+                return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
         except OutcomeUnknown:
             if self.client.was_denied:
                 self._access.doubt()
@@ -280,33 +331,46 @@ class Checkout:
         max_staleness_s: float | None = 0,
     ) -> Decision | None:
         """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again."""
-        give_up_at = self.env.now() + self.timeout_s
+        await self.settle_doubts()
+        left_s = self.env.patience(self.timeout_s)
         while request := await self.read(plan, max_staleness_s):
             with suppress(Conflict):
                 return await self.commit(request, fences)
-            if self.env.now() >= give_up_at:
+            if not left_s():
                 raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
             max_staleness_s = 0
         return None
 
     async def settle_doubts(self) -> None:
-        """Make sure that no write which was abandoned before now can land after the caller's next."""
-        await self._committer.settle_doubts(self.timeout_s)
+        """Afterwards each write that this checkout had abandoned shows in every read, or can never land.
+
+        `commit` and `update` begin with it. So must any other call that reads to see whether it need write, since
+        "there is nothing to do" takes its place in the caller's order of writes as a commit does.
+        """
+        if self._doubts.ids():
+            await self.require_home()
+            await self._committer.settle_doubts(self.timeout_s)
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         await self.require_home()  # a copy cannot tell
         return await self._committer.outcome(id, self.timeout_s)
 
+    async def take_over(self, write: WriteState) -> None:
+        """Settle what another process sent for this one's next commit. If it was saved, that commit only says so."""
+        self._doubts.add(write.id)
+        write.decide(decision := await self.outcome(write.id))
+        self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
+
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""
-        give_up_at = math.inf if timeout_s is None else self.env.now() + timeout_s
+        give_up_at = math.inf if timeout_s is None else self.env.work_time() + timeout_s
         self.follow()
-        with self._follower.watching():
-            while (position := await self._sound_position()).round <= after and self.env.now() < give_up_at:
-                await self._replica.changed.wait(None if timeout_s is None else give_up_at - self.env.now())
-                if self._follower.error:
-                    raise self._follower.error
+        with self._poller.watching():
+            while (position := await self._sound_position()).round <= after and self.env.left_s(give_up_at):
+                await self._replica.changed.wait(None if timeout_s is None else self.env.left_s(give_up_at))
+                if self._poller.error:
+                    raise self._poller.error
         return position
 
     async def _sound_position(self) -> Position:
@@ -317,21 +381,22 @@ class Checkout:
 
     async def close(self) -> None:
         try:
-            await stop(*self._background)
+            await self._background.close()
             self._is_closing = True
+            self._poller.unfollow()
             if self._writer:
                 await self._committer.close()
             # Short-lived commands must finish these, or a checkout used only by them would never recover.
             with suppress(Error):
                 if self._replica.is_damaged:
                     await self.sync()
-                elif self._replica.last_confirmed and self._local.needs_compacting():
+                elif self._replica.known.confirmed_by and self._local.needs_compacting():
                     await self.env.offload(lambda: self._local.compact(quick=True))
         finally:
             self._is_closed = True
             self._replica.changed.notify()
             await stop(*self._readings)
-            await self._replica.close()
+            await self._log.close()
             self._local.close()
 
 

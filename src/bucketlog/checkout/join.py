@@ -1,7 +1,7 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 from collections.abc import Awaitable
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -12,14 +12,14 @@ from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt, Diverged, JoinRefused, NotLive, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
-from bucketlog.protocol.places import FORWARD_BYTES, Closed, home_of, with_home
+from bucketlog.protocol.places import FORWARD_BYTES, Closed
 from bucketlog.protocol.position import Position, genesis
-from bucketlog.replica.residence import find_moved, has_remains, new_home
+from bucketlog.replica.residence import find_moved, has_remains, new_home, note_whereabouts
 from bucketlog.tasks import Progress
 
 
@@ -33,8 +33,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
         raise _store_exists(url)
     await require_conditional_writes(client.bucket, env, client.patience_s)
     start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.time())
-    head = first_head(start)
-    body, may_have_landed = replace(head, index=with_home(head.index, await new_home(client))).encode(), False
+    body, may_have_landed = first_head(start, await new_home(client)).encode(), False
 
     async def attempt() -> Stored | Unknown:
         nonlocal may_have_landed
@@ -107,9 +106,7 @@ async def _join(
             write_membership(folder, joined, env.random.randbytes(4).hex())
         if isinstance(client.bucket, S3Bucket):
             client.bucket.traits.note_in(folder)
-        if (head := checkout.health.head) and (home := home_of(head.index)):
-            with suppress(NotLive, Unavailable):  # so that its first write need not ask
-                await checkout._replica.residence.examine(home)
+        await note_whereabouts(client, folder, (checkout.health.head or await checkout.head()).index.home)
         return position
     finally:
         await checkout.close()

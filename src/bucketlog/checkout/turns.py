@@ -4,31 +4,35 @@ Tickets are records, served in the order of their versions. They are only advice
 """
 
 import math
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 from xxhash import xxh3_64_digest
 
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Error
+from bucketlog.errors import Error, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
+from bucketlog.tasks import Flag
 from bucketlog.writer.doubts import as_errand
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
-_TICKETS = SYSTEM + b"turns/"
+TICKETS = SYSTEM + b"turns/"
 _LONGEST_TURN_S = 3.0  # then whoever is next removes the tickets ahead, since their holders may be dead
 _POLL_S = 0.04
 
+_waiting: dict[tuple[Checkout, bytes], "Turn"] = {}  # by ticket, until it is at the front or has given up
+
 
 def _queue_of(key: bytes) -> bytes:
-    return _TICKETS + xxh3_64_digest(key).hex().encode() + b"/"
+    return TICKETS + xxh3_64_digest(key).hex().encode() + b"/"
 
 
 def contended_key(view: LocalView, request: Request) -> bytes | None:
     """A key in the request that others are queueing for."""
-    queues = {ticket[: len(_queue_of(b""))] for ticket, _, _ in view.scan(_TICKETS, prefix_end(_TICKETS))}
+    queues = {ticket[: len(_queue_of(b""))] for ticket, _, _ in view.scan(TICKETS, prefix_end(TICKETS))}
     keys = [key for key, _ in request.expect] + [check.start for check in request.ranges] if queues else []
     return next((key for key in keys if _queue_of(key) in queues), None)
 
@@ -36,31 +40,58 @@ def contended_key(view: LocalView, request: Request) -> bytes | None:
 class Turn:
     """One ticket in a key's queue, from joining it until the write that ends the turn."""
 
-    def __init__(self, checkout: Checkout, key: bytes) -> None:
+    def __init__(self, checkout: Checkout, key: bytes, left_s: Callable[[], float] = lambda: math.inf) -> None:
         self._checkout = checkout
+        self.left_s = left_s
         self._queue = _queue_of(key)
         self.ticket = self._queue + checkout.env.random.randbytes(8).hex().encode()
         self._records = {self.ticket: None}  # to delete when it ends
+        self._has_waited = Flag()
+        self._is_first = False
+        self._outage: Unavailable | None = None
 
-    async def take(self, give_up_at: float = math.inf) -> bool:
-        """Join the queue, and return at the front of it. False if the time ran out first."""
+    async def take(self) -> bool:
+        """Join the queue, and return at the front of it. False if the time ran out first.
+
+        Behind another of this checkout's tasks, its time starts afresh when that one gets to the front.
+        """
+        _waiting[self._checkout, self.ticket] = self
+        try:
+            await self.send(Request(Writes([self.ticket], [b"null"])))
+            self._is_first = await self._reach_the_front()
+            return self._is_first
+        except Unavailable as error:
+            self._outage = error
+            raise
+        finally:
+            del _waiting[self._checkout, self.ticket]
+            self._has_waited.set()
+
+    async def _reach_the_front(self) -> bool:
         checkout, env = self._checkout, self._checkout.env
-        with as_errand():
-            await checkout.commit(Request(Writes([self.ticket], [b"null"])))
-        first, first_since = b"", env.now()
-        while env.now() < give_up_at:
+        first, first_since = b"", env.work_time()
+        while self.left_s():
             tickets = await checkout.read(self._tickets, None)
             place = tickets.index(self.ticket) if self.ticket in tickets else 0
             if place == 0:
                 return True
+            if ahead := _waiting.get((checkout, tickets[place - 1])):
+                await ahead._has_waited.wait(math.inf)  # which watches the queue for both
+                if ahead._is_first:
+                    self.left_s = env.patience(checkout.timeout_s)
+                elif ahead._outage and not self.left_s():
+                    raise ahead._outage
+                continue
             if tickets[0] != first:
-                first, first_since = tickets[0], env.now()
-            if env.now() - first_since > _LONGEST_TURN_S + (place - 1) * _POLL_S:
+                first, first_since = tickets[0], env.work_time()
+            if env.work_time() - first_since > _LONGEST_TURN_S + (place - 1) * _POLL_S:
                 # A live waiter further forward would have acted sooner. One at a time, each dead one would cost a turn.
                 await self._remove(tickets[:place])
             else:
+                heard_at = checkout.health.confirmed_at
                 await checkout.changed.wait(min(1.0, _POLL_S * place))
-                await checkout.sync()
+                if checkout.health.confirmed_at == heard_at:
+                    await checkout.sync()
         return False
 
     async def claim_right_of_way(self, request: Request, key: bytes, seconds: float) -> None:
@@ -68,8 +99,7 @@ class Turn:
         end = max((check.end for check in request.ranges if check.start == key), default=key + b"\0")
         claim = Claimed(key, end, self._checkout.client.fine_time() + min(seconds, LONGEST_CLAIM_S))
         self._records[claim.key] = None
-        with as_errand():
-            await self._checkout.commit(Request(Writes([claim.key], [msgspec.json.encode(claim)])))
+        await self.send(Request(Writes([claim.key], [msgspec.json.encode(claim)])))
 
     def ended_by(self, request: Request) -> Request:
         request.writes.keys += self._records
@@ -81,8 +111,12 @@ class Turn:
             await self._remove(list(self._records), timeout_s=_LONGEST_TURN_S)
 
     async def _remove(self, tickets: list[bytes], timeout_s: float | None = None) -> None:
+        await self.send(Request(Writes(tickets, [None] * len(tickets))), timeout_s)
+
+    async def send(self, request: Request, timeout_s: float | None = None) -> None:
+        """One that changes only the queue."""
         with as_errand():
-            await self._checkout.commit(Request(Writes(tickets, [None] * len(tickets))), timeout_s=timeout_s)
+            await self._checkout.commit(request, timeout_s=timeout_s)
 
     def _tickets(self, view: LocalView) -> list[bytes]:
         return [row[0] for row in sorted(view.scan(self._queue, prefix_end(self._queue)), key=lambda row: row[2])]

@@ -31,7 +31,7 @@ class Trouble(Struct, frozen=True):
 
 
 class Picture(Struct, frozen=True):
-    """Lists are newest first. While the bucket is unreachable, `commits` and `leases` are as last read."""
+    """Lists are newest first. While the bucket is unreachable, `commits` are as last read, and `leases` unchecked."""
 
     time: float
     status: Status
@@ -70,6 +70,7 @@ class Activity(logging.Handler):
         open_leases = await self._checkout.read(count_leases, None)
         if status.problem:
             self._note(status.problem, client.time())
+            self._leases, self._leases_seen = await self._db.leases(offline=True), (-math.inf, {})
         else:
             try:
                 await self._read_commits(status.commit)

@@ -12,7 +12,7 @@ from typing import Any
 
 from bucketlog.cli import text
 from bucketlog.environment import uptime_s, write_all
-from bucketlog.errors import DiskError, InvalidInput
+from bucketlog.errors import DiskError, Error, InvalidInput
 
 STDIN, STDOUT, STDERR = 0, 1, 2
 _REDRAW_S = 0.1
@@ -29,7 +29,16 @@ class Console:
     def __init__(self, is_json: bool, is_quiet: bool = False) -> None:
         self.is_json = is_json
         self.is_quiet = is_quiet
+        self.unread = b""  # taken from standard input before the command began
         self._shows_progress = False
+
+    def is_terminal(self, stream: int) -> bool:
+        return os.isatty(stream)
+
+    def read(self, most_bytes: int) -> bytes:
+        """Standard input, to its end."""
+        with open(STDIN, "rb", closefd=False) as stream:
+            return self.unread + stream.read(most_bytes - len(self.unread))
 
     def write(self, data: bytes) -> None:
         """Unbuffered, so that a result is out before the checkout closes."""
@@ -72,14 +81,19 @@ class Console:
         self.report(f"bucketlog: {message}", {"error": kind, "message": message, "exit_code": exit_code, **details})
         return exit_code
 
+    def failure(self, error: Error) -> int:
+        kind = next(kind for kind in type(error).__mro__ if kind.__module__ == Error.__module__)
+        details = {name: value for name in ("id", "key", "line") if (value := getattr(error, name, None)) is not None}
+        return self.error(kind.__name__, str(error), error.exit_code, **details)
+
     def report(self, message: str, document: Any) -> None:
         self._clear_progress()
-        _tell((text.to_json(document) if self.is_json else text.safe_lines(message).encode()) + b"\n")
+        self._tell((text.to_json(document) if self.is_json else text.safe_lines(message).encode()) + b"\n")
 
     def confirm(self, what: str, explanation: str) -> bool:
         if not os.isatty(STDIN):
             raise InvalidInput(f"{explanation} There is no terminal to ask at, so nothing was changed: pass --yes.")
-        _tell(f"{text.safe_lines(explanation)}\n{what}? [y/N] ".encode())
+        self._tell(f"{text.safe_lines(explanation)}\n{what}? [y/N] ".encode())
         return sys.stdin.buffer.readline().strip().lower() in (b"y", b"yes")
 
     @contextmanager
@@ -100,7 +114,7 @@ class Console:
                 drawn_at, drawn_step, self._shows_progress = now, step, True
                 amount = f" {text.size(done)}" if done or total else "..."
                 share = f" of {text.size(total)} ({min(1, done / total):.0%})" if total else ""
-                _tell(_CLEAR_LINE + f"{step.capitalize()}{amount}{share}".encode())
+                self._tell(_CLEAR_LINE + f"{step.capitalize()}{amount}{share}".encode())
 
         try:
             yield draw
@@ -134,9 +148,8 @@ class Console:
     def _clear_progress(self) -> None:
         if self._shows_progress:
             self._shows_progress = False
-            _tell(_CLEAR_LINE)
+            self._tell(_CLEAR_LINE)
 
-
-def _tell(data: bytes) -> None:
-    with suppress(OSError):  # there is nowhere left to complain
-        write_all(STDERR, data)
+    def _tell(self, data: bytes) -> None:
+        with suppress(OSError):  # there is nowhere left to complain
+            write_all(STDERR, data)

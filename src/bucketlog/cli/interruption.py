@@ -8,6 +8,7 @@ import threading
 import time
 from typing import Any
 
+from bucketlog.bucket.handshakes import command_loop
 from bucketlog.checkout import naming_writes, write_ids
 from bucketlog.cli.options import Run
 from bucketlog.cli.session import Session
@@ -19,7 +20,8 @@ _SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 
 def run_until_interrupted(handler: Run, session: Session) -> int:
     try:
-        return asyncio.run(_Interruptible(session).main(handler))
+        with asyncio.Runner(loop_factory=command_loop) as runner:
+            return runner.run(_Interruptible(session).main(handler))
     finally:  # Python would put the default back as it exits, and a late signal would belie the result
         for number in _SIGNALS:
             signal.signal(number, signal.SIG_IGN)
@@ -41,7 +43,8 @@ class _Interruptible:
         self._loop, self._task = asyncio.get_running_loop(), asyncio.current_task()
         self._listen()
         try:
-            with naming_writes():
+            with naming_writes(), self._session.picking_up():
+                self._take_earlier_signal()
                 return await handler(self._session) or 0
         except (asyncio.CancelledError, KeyboardInterrupt) as error:
             if self._signal is None:
@@ -60,6 +63,14 @@ class _Interruptible:
         for number in _SIGNALS:
             if number != signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:  # as under nohup
                 signal.signal(number, self._on_signal)
+
+    def _take_earlier_signal(self) -> None:
+        """One that ended a hand-off. A write that is in doubt is first noted in the checkout, which takes no wait."""
+        call = self._session.call
+        if call.signal and call.write_id:
+            self._loop.call_soon(self._on_signal, call.signal, None)
+        elif call.signal:
+            self._on_signal(call.signal, None)
 
     def _nudge(self, arrivals: int) -> None:
         """Python runs a handler only once the main thread wakes, and it sleeps on if the signal came just before."""

@@ -12,10 +12,13 @@ from bucketlog.checkout import Checkout, LocalView
 from bucketlog.cli import logs
 from bucketlog.cli.activity import count_leases, count_unfinished_jobs
 from bucketlog.errors import Error, InvalidInput
+from bucketlog.jobs.ages import Ages
 from bucketlog.jobs.model import Queue
 from bucketlog.jobs.queues import Survey
 
 _SURVEY_EVERY_S = 10.0
+_OUTAGE_S = 10.0
+_OUTAGE_IDLE_POLLS = 2.5  # one failure is everyday
 _QUEUE_GAUGES = [
     ("ready_jobs", "ready", "Pending jobs that wait only for a runner."),
     ("oldest_wait_seconds", "oldest_wait_s", "How long the first of those has waited."),
@@ -50,12 +53,14 @@ class _Checkout(Collector):
 
     def collect(self) -> Iterator[Metric]:
         checkout = self._checkout
-        is_healthy = checkout.health.error is None and not checkout.health.is_damaged
+        is_healthy = checkout.health.error is None and not checkout.health.is_damaged and _is_in_touch(checkout)
         try:
             yield from list(self._local_copy())
         except Error:
             is_healthy = False
-        yield _gauge("healthy", "0 while the local copy is damaged, diverged or unwritable.", is_healthy)
+        yield _gauge(
+            "healthy", "0 in an outage, or while the local copy is damaged, diverged or unwritable.", is_healthy
+        )
         yield _gauge("awake", "1 while polling at full pace, because the checkout is read.", checkout.health.is_awake)
         yield _gauge("combining", "1 while landing other writers' proposals.", checkout.health.is_combining)
         yield _counter("head_requests", "Reads and swaps of head.", checkout.health.head_requests)
@@ -79,6 +84,10 @@ class _Checkout(Collector):
         yield _labelled(leases, count_leases(view))
         jobs = GaugeMetricFamily("bucketlog_jobs", "Unfinished jobs in the store.", labels=["state"])
         yield _labelled(jobs, count_unfinished_jobs(view))
+        ages = Ages.of(checkout, view)
+        yield _gauge("oldest_running_job_seconds", "Since the oldest running job started.", ages.oldest_job_s)
+        yield _gauge("oldest_lease_seconds", "Since the oldest lease but a job's was granted.", ages.oldest_lease_s)
+        yield _gauge("overdue_schedules", "Schedules whose slot no runner has submitted.", len(ages.overdue_schedules))
         yield from self._by_queue(view)
 
     def _by_queue(self, view: LocalView) -> Iterator[Metric]:
@@ -88,6 +97,12 @@ class _Checkout(Collector):
         for name, field, help in _QUEUE_GAUGES:
             family = GaugeMetricFamily(f"bucketlog_queue_{name}", help, labels=["queue"])
             yield _labelled(family, {queue.name: getattr(queue, field) for queue in self._queues[1]})
+
+
+def _is_in_touch(checkout: Checkout) -> bool:
+    """It goes by silence and not by errors, since requests may only hang."""
+    patience_s = _OUTAGE_S if checkout.health.is_awake else _OUTAGE_IDLE_POLLS * checkout.env.tuning.idle_poll_s
+    return checkout.env.now() < checkout.poll_overdue_at + patience_s
 
 
 def _gauge(name: str, help: str, value: float) -> Metric:

@@ -2,8 +2,8 @@
 
 import os
 import re
-from argparse import ArgumentParser, ArgumentTypeError, Namespace, RawDescriptionHelpFormatter
-from collections.abc import Callable, Iterable
+from argparse import Action, ArgumentParser, ArgumentTypeError, Namespace, RawDescriptionHelpFormatter
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any, NoReturn
 
@@ -38,7 +38,19 @@ class _Parser(ArgumentParser):
         raise Answered(self.format_help())
 
 
-def parse(words: list[str]) -> tuple[Command, Namespace]:
+class _Once(Action):
+    """Stores an option's value. argparse would let a second replace the first without a word."""
+
+    _is_given = False
+
+    def __call__(self, parser: ArgumentParser, namespace: Namespace, value: Any, flag: str | None = None) -> None:
+        if self._is_given and value != getattr(namespace, self.dest):
+            parser.error(f"give {self.option_strings[-1]} only once: it takes one value")
+        self._is_given = True
+        setattr(namespace, self.dest, value)
+
+
+def parse(words: list[str], environ: Mapping[str, str] = os.environ) -> tuple[Command, Namespace]:
     command, words = _find_command(words)
     at = words.index("--") if "--" in words else len(words)
     words, literal = words[:at], words[at + 1 :]
@@ -48,8 +60,8 @@ def parse(words: list[str]) -> tuple[Command, Namespace]:
     if extra or (command.handler().runs_child and not literal):
         raise _misplaced(command, extra)
     if arguments.directory is None:
-        arguments.directory = os.environ.get("BUCKETLOG_DIR") or "."
-    if arguments.timeout is None and (timeout := os.environ.get("BUCKETLOG_TIMEOUT")):
+        arguments.directory = environ.get("BUCKETLOG_DIR") or "."
+    if arguments.timeout is None and (timeout := environ.get("BUCKETLOG_TIMEOUT")):
         try:
             arguments.timeout = positive_seconds(timeout)
         except ArgumentTypeError as error:
@@ -153,7 +165,7 @@ def _add(parser: Any, options: Iterable[Option]) -> None:
                 nargs=None if name == option.placeholder else "?",
             )
         elif option.placeholder:
-            add(*option.flags, metavar=option.placeholder)
+            add(*option.flags, metavar=option.placeholder, action=option.settings.get("action", _Once))
         else:
             add(*option.flags, action="store_true")
 

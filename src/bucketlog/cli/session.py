@@ -2,21 +2,32 @@
 
 import asyncio
 import os
+import sys
 from argparse import Namespace
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
+from functools import partial
+from typing import TypeVar
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.api.results import Position, Record
-from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
+from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout, left_in_doubt
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN, Console
 from bucketlog.errors import Error, Unavailable
+from bucketlog.handoff.caller import Call
+from bucketlog.job_clock import current_clock
+from bucketlog.protocol.write_state import WriteState
+from bucketlog.tasks import stop
+
+T = TypeVar("T")
+Row = Sequence[object]
 
 ABSENT = 3
 TIMED_OUT = 11
 LAST_READ = "last-read"  # commands that read a checkout keep its `follow` awake, through the time on this file
+HOSTS_SHARE = 1 / 6  # of a command's timeout, after which its host gives it back
 _QUIET_WAIT_S = 3.0
 _OFFLINE_ADVICE = "With --offline, the command reads the local copy as it is."
 
@@ -27,10 +38,15 @@ optional = suppress(asyncio.CancelledError, KeyboardInterrupt)
 class Session:
     """One run of a command."""
 
-    def __init__(self, args: Namespace, console: Console) -> None:
+    def __init__(self, args: Namespace, console: Console, call: Call | None = None, is_host: bool = False) -> None:
         self.args = args
         self.console = console
+        self.call = call or Call()  # the hand-off that came to nothing
         self.timeout_s: float = args.timeout or DEFAULT_TIMEOUT_S
+        if not current_clock():  # a job's clock may have stood meanwhile
+            self.timeout_s -= min(self.call.waited_s, self.timeout_s / 2)
+        self._is_host = is_host and sys.platform == "linux"
+        self._handed_write: WriteState | None = None
         self.is_offline: bool = getattr(args, "offline", False)
         self.checkout: Checkout | None = None  # once it is open
         self.on_signal: Callable[[int], object] | None = None  # in place of interrupting the command
@@ -41,8 +57,10 @@ class Session:
         """Print inside the block: a process that is combining others' writes lingers as it closes."""
         max_staleness = None if self.is_offline else max_staleness
         db = await open_async(self.args.directory, max_staleness, follow=follow, timeout=self.timeout_s)
+        hosting = None
         try:
             self.checkout = checkout = checkout_of(db)
+            hosting = _host(checkout) if self._is_host else None
             with suppress(OSError):  # the file exists only where `follow` has run
                 os.utime(checkout.folder / LAST_READ)
             with self.console.progress("restoring") as progress:  # a checkout that is far behind restores
@@ -52,15 +70,28 @@ class Session:
                     yield db
         finally:
             with optional:
+                await stop(hosting)
+            with optional:
                 await db.close()
 
     @asynccontextmanager
     async def open_to_write(self) -> AsyncIterator[AsyncDatabase]:
-        """A store that only short commands use has nobody else to do its upkeep."""
+        """The command may find nothing to do. A store that only short commands use has nobody else for its upkeep."""
         async with self.open() as db:
+            if self._handed_write:
+                await checkout_of(db).take_over(self._handed_write)
+            if not getattr(self.args, "dry_run", False):
+                await checkout_of(db).settle_doubts()
+                checkout_of(db).expect_a_write()
             yield db
             with optional:
                 await db.keep_up(only_if_overdue=True)
+
+    @contextmanager
+    def picking_up(self) -> Iterator[None]:
+        """Around the whole command, which answers for any write that its host has sent."""
+        with left_in_doubt(self.call.write_id) if self.call.write_id else nullcontext() as self._handed_write:
+            yield
 
     @contextmanager
     def _offering_offline(self, checkout: Checkout) -> Iterator[None]:
@@ -98,7 +129,22 @@ class Session:
     def absent(self, message: str, at: Position | Record, **which: str) -> int:
         return self.console.error("Absent", message, ABSENT, **which, commit=at.commit, lineage=at.lineage)
 
+    def listing(self, items: Sequence[T], noun: str, at: Position, heading: Row, row: Callable[[T], Row]) -> None:
+        """Documents or a table, and then how many there are."""
+        if self.console.is_json:
+            self.console.documents(items)
+        elif items:
+            self.console.lines(text.table([heading, *map(row, items)]))
+        self.note_count(len(items), noun, at.commit, at.lineage)
+
     def note_count(self, count: int, noun: str, commit: int, lineage: str) -> None:
         """JSON output has the note only when it is empty, since then nothing else names the commit."""
         document = None if count else {"count": 0, "commit": commit, "lineage": lineage}
         self.console.note(f"{text.counted(count, noun)} at {self.place(commit)}", document)
+
+
+def _host(checkout: Checkout) -> asyncio.Task[None]:
+    from bucketlog.cli.guests import serve
+    from bucketlog.handoff.host import host
+
+    return asyncio.create_task(host(checkout.folder, partial(serve, checkout)))

@@ -4,10 +4,8 @@ Objects never change, so only new ones are sent, and `head` goes last. The copy 
 spares whatever a later `head` can need. So backups may be killed, or race one another, at any step.
 """
 
-import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
-from datetime import datetime
 from functools import partial
 from typing import TypeVar
 
@@ -16,30 +14,35 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, DamagedObject, Deadline, Missing, Retry
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.bucket.probe import require_conditional_writes
-from bucketlog.checkout import Checkout, anchored_at, has_remains, is_at
-from bucketlog.errors import Corrupt, Diverged
+from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
+from bucketlog.errors import Diverged, JoinRefused
+from bucketlog.jobs.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest
-from bucketlog.protocol.places import Home, backup_head, home_of, with_home
+from bucketlog.protocol.places import Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
+from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.standing import Standing, examine, occupied, replace_head
+from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
-from bucketlog.tasks import Progress, in_lanes, unreported
+from bucketlog.tasks import Progress, in_lanes, run_all, unreported
 
 T = TypeVar("T")
 
 _VAIN_PASSES = 8
-_SMALL_LANES = 32
-_OUTPUT = re.compile(rf"{names.OUTPUTS}[0-9a-f]{{32}}/[0-9]{{15}}/[^/]+")  # another store may have this prefix
+_SMALL_LANES = 64
+_SMALL_BYTES = 1 << 20
 
 
 async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None) -> Backup:
     """On return the copy has every commit that was saved before the call."""
+    if not ((home := (head := await checkout.head()).index.home) and home.is_backup):
+        require_format(checkout.bucket, head)  # the releases that write to the store could not recover from the copy
     copier = Copier(checkout, checkout.client, to, progress)
     head = await copier.back_up(reopens=False)
     at, oldest, deleted = head.position, head.index.snapshots[0].commit, await copier.prune(head)
@@ -57,9 +60,11 @@ class Copier:
         self._progress = progress or unreported
         self._listed: dict[str, Listed] = {}  # at the target
         self._trusted: dict[str, int] = {}  # the sizes of those that are unchanged since a backup verified them
-        self._sound: set[str] = set()  # with all that they refer to
+        self._sound: set[str] = set()
+        self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
-        self._outputs: set[str] = set()
+        self._outputs: set[str] = set()  # that the store lists
+        self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
 
@@ -72,8 +77,9 @@ class Copier:
             head = await self._on_newest(self.copy)
             await self.copy_outputs()
             here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
-            home = replace(home_of(head.index) or here, is_backup=True)
-            body = backup_head(self._store_id, replace(head, index=with_home(head.index, home)).encode())
+            home = replace(head.index.home or here, is_backup=True)
+            kept = replace(head, index=replace(head.index, home=home), combining=CombinerInfo())  # with no name key
+            body = backup_head(self._store_id, kept.encode())
             if found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces):
                 return head
             if retry.failures == _VAIN_PASSES:
@@ -84,7 +90,7 @@ class Copier:
         entries = [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
         self._listed = {entry.key: entry for entry in entries}
         if found.is_backup and found.head and (published := await self._to.listed(names.HEAD)):
-            self._trusted = {entry.key: entry.size for entry in entries if _date(entry) < _date(published)}
+            self._trusted = {entry.key: entry.size for entry in entries if entry.modified < published.modified}
 
     def lacking_bytes(self, head: Head) -> int:
         refs: list[SnapshotRef | SegmentRef] = [*head.index.snapshots, *head.index.segments]
@@ -104,9 +110,9 @@ class Copier:
         segments = [ref for ref in index.segments if ref.key not in self._sound]
         self._total_bytes = self._done_bytes + sum(ref.size for refs in (parts.values(), segments) for ref in refs)
         # Segments are soonest replaced, so they go first.
+        await _many_at_once({ref: ref.size for ref in segments}, self._copy_segment)
         await self._copy_attachments(head, head.frames)
-        await in_lanes(segments, partial(self._copy_segment, head))
-        await in_lanes(parts.values(), self._copy_part)
+        await _many_at_once({ref: ref.size for ref in parts.values()}, self._copy_part)
         self._sound.update(ref.key for ref in snapshots)
         if index.history_round != self._trail_round:
             with suppress(Missing, DamagedObject):  # without it, a checkout that was long away keeps its old copy
@@ -114,30 +120,26 @@ class Copier:
             self._trail_round = index.history_round
         return head
 
-    async def copy_outputs(self) -> None:
-        """What jobs have shared of their output. `head` does not refer to it, and it has no checksum."""
-
-        async def copy(entry: Listed) -> None:
-            def check(data: bytes) -> None:
-                if len(data) != entry.size:
-                    raise Corrupt("it does not have the size that is listed")
-
+    async def copy_outputs(self, prefixes: Iterable[str] = (names.OUTPUTS,)) -> None:
+        def is_there(entry: Listed) -> bool:
             there = self._listed.get(entry.key)
-            if entry.key not in self._sound and not (there and there.size == entry.size):
-                with suppress(Missing):  # its job was pruned
-                    await self._send(entry.key, check)
-                    self._sound.add(entry.key)
+            return bool(there and there.etag == entry.etag) or self._trusted.get(entry.key) == entry.size
 
-        entries = [entry for entry in await self._source.listing(names.OUTPUTS) if _OUTPUT.fullmatch(entry.key)]
-        await in_lanes(entries, copy, _SMALL_LANES)
-        self._outputs = {entry.key for entry in entries}
+        self.outputs_commit = self._checkout.position.commit
+        listed = await list_outputs(self._source, prefixes)
+        lacking = [entry for key, entry in listed.items() if key not in self._sound and not is_there(entry)]
+        for entry in await send_outputs(self._source, self._to, lacking):
+            self._sound.add(entry.key)
+            self._count(entry.size)
+        self._outputs.update(listed)
 
     async def prune(self, head: Head) -> int:
         """Only what was listed before `head` was published, since the copy may have gone live since."""
         with suppress(Missing):  # a later backup has pruned it
             is_garbage = await garbage_test(self._to, head, head.index.history_s)
-            doomed = [key for key in self._listed if is_garbage(key) or _OUTPUT.fullmatch(key)]
-            doomed = [key for key in doomed if key not in self._outputs]
+            # That the store lacks an output is not enough: while its job is kept, this may be its only copy.
+            outputs = await of_pruned_jobs(self._checkout, [key for key in self._listed if key not in self._outputs])
+            doomed = [*filter(is_garbage, self._listed), *outputs]
             await self._to.delete(doomed)
             return len(doomed)
         return 0
@@ -150,6 +152,7 @@ class Copier:
                 if (found := await examine(to)).store_id:  # another backup came first
                     break
                 raise occupied(to.bucket, "the remains of a store")
+            await require_no_strangers(to)
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
             if not await replace_head(to, CREATE, backup_head(self._store_id)):
                 if not deadline.left_s():
@@ -164,14 +167,15 @@ class Copier:
         return found
 
     async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
-        to, home = self._to, found.home
+        to = self._to
         if not found.is_backup:
             # The anchor also gives away the store itself, reached by another name for its bucket.
-            if home is None or await is_at(to, home) or await anchored_at(to) == home.anchored_at:
+            if (home := await original_of(to, found.home)) is None or await anchored_at(to) == home.anchored_at:
                 raise occupied(to.bucket, "a store that takes writes")
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
 
         async def is_prefix(ours: Head) -> bool:
+            _require_history_kept(to, theirs, ours)
             with suppress(Diverged):
                 divergence.require_not_ahead(theirs.position, ours.position)
                 return await self._checkout.is_proven_prefix(theirs.position, ours)
@@ -199,21 +203,32 @@ class Copier:
             await self._copy(ref.key, ref.verified)
         self._note_sound(ref)
 
-    async def _copy_segment(self, head: Head, ref: SegmentRef) -> None:
+    async def _copy_segment(self, ref: SegmentRef) -> None:
         if self._trusted.get(ref.key) != ref.size or ref.oldest_attachment is not None:
-            await self._copy_attachments(head, await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
+            self._note_attachments(await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
         outline = names.outline_of(ref.key)
         if outline not in self._trusted and ref.size >= self._to.env.tuning.outlined_bytes:
             with suppress(Missing, DamagedObject):  # it only speeds up reading the history
                 await self._copy(outline, partial(unwrap, Kind.OUTLINE, self._store_id))
         self._note_sound(ref)
 
+    def _note_attachments(self, frames: list[Frame]) -> None:
+        for frame in frames:
+            for note in frame.notes() if frame.has_attachments else ():
+                if (key := note.attachment) and key not in self._sound and key not in self._trusted:
+                    self._attached[key] = frame.round, note.outline.size if note.outline else _SMALL_BYTES
+
     async def _copy_attachments(self, head: Head, frames: list[Frame]) -> None:
-        kept = [frame for frame in frames if frame.has_attachments and frame.round > head.index.history_round]
-        for key in [key for frame in kept for key in frame.attachment_keys()]:
-            if key not in self._sound and key not in self._trusted:
-                await self._copy(key, partial(attachment_payload, self._store_id))
-                self._sound.add(key)
+        """With those of the segments that have been copied."""
+
+        async def copy(key: str) -> None:
+            await self._copy(key, partial(attachment_payload, self._store_id))
+            self._sound.add(key)
+            del self._attached[key]
+
+        self._note_attachments(frames)
+        kept = {key: size for key, (round, size) in self._attached.items() if round > head.index.history_round}
+        await _many_at_once(kept, copy)
 
     async def _copy(self, key: str, check: Callable[[bytes], T]) -> T:
         """What `check` makes of the object, as it is read back from the target."""
@@ -225,10 +240,11 @@ class Copier:
 
     async def _send(self, key: str, check: Callable[[bytes], object]) -> None:
         _, data = await self._source.read(key, lambda data: (check(data), data))
-        etag: str | None = self._listed[key].etag if key in self._listed else CREATE
-        while etag:
-            etag = await self._to.swap(key, data, etag)
-        self.sent = self.sent[0] + 1, self.sent[1] + len(data)
+        await self._to.overwrite(key, data, self._listed[key].etag if key in self._listed else CREATE)
+        self._count(len(data))
+
+    def _count(self, size: int) -> None:
+        self.sent = self.sent[0] + 1, self.sent[1] + size
 
     def _note_sound(self, ref: PartRef | SegmentRef) -> None:
         self._sound.add(ref.key)
@@ -236,5 +252,18 @@ class Copier:
         self._progress(self._done_bytes, self._total_bytes)
 
 
-def _date(entry: Listed) -> datetime:
-    return datetime.fromisoformat(entry.modified)
+def _require_history_kept(to: BucketClient, theirs: Head, ours: Head) -> None:
+    """A recovery starts the history again. What came before stays in a copy until the store would have dropped it."""
+    starts_at, commit = ours.index.snapshots[0].reset_commit, theirs.position.commit
+    if 0 < commit < starts_at and starts_at in [each.commit for each in ours.index.lineages if each.cause == "recover"]:
+        raise JoinRefused(
+            f"{to.bucket.url} holds the history up to commit {commit}, which the store lost when it was recovered, "
+            "so nothing was changed",
+            advice="Choose a new prefix, or empty that one if you do not need its history.",
+        )
+
+
+async def _many_at_once(sizes: Mapping[T, int], copy: Callable[[T], Awaitable[None]]) -> None:
+    """A small object costs round trips, and a large one memory."""
+    small = in_lanes([item for item, size in sizes.items() if size < _SMALL_BYTES], copy, _SMALL_LANES)
+    await run_all([small, in_lanes([item for item, size in sizes.items() if size >= _SMALL_BYTES], copy)])

@@ -2,31 +2,35 @@
 
 1. Back it up to the new place, beside writers, until almost nothing is lacking.
 2. Swap the old `head` for a forwarding address, which also holds that `head`. No later round can be made there.
-3. Copy what is still lacking, and hand over the heartbeats.
+3. Copy what is still lacking, jobs' output too, and hand over the heartbeats.
 4. Swap the backup's `head` for a live one, one round further on. That round raises the floor past every upload to the
    old place, so a writer that follows uploads its objects again.
 """
 
+import asyncio
 from collections.abc import Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry
 from bucketlog.bucket.interface import CREATE
-from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, new_home
+from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, new_home, not_home, original_of, require_format
 from bucketlog.copies.backup import Copier
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.leases.grants import open_grants
+from bucketlog.jobs import keys, output
+from bucketlog.leases import expiry
+from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Draft, Note, Verdict
-from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
+from bucketlog.protocol.frames import Draft, Note
+from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
-from bucketlog.protocol.places import Handover, Home, closed_head, handover_in, with_home
+from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.protocol.proposals import Proposal, Request, new_id
-from bucketlog.protocol.records import Changes, show_key, version_of
+from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
@@ -42,8 +46,11 @@ async def move(
 ) -> Move:
     """Raises `Unfinished` if the old place may be closed, and the new one not yet open."""
     if (url := await _closed_last(checkout.client)) is None:
-        at = await checkout.sync()  # it follows any earlier move
-        await checkout.require_home()
+        head = await checkout.head()  # it follows any earlier move
+        if home := await original_of(checkout.client, head.index.home):
+            raise not_home(checkout.bucket, home)
+        require_format(checkout.bucket, head)
+        at = head.position
         if is_same_address(checkout.bucket, to.bucket):
             return Move(to.bucket.url, at.commit, at.lineage.hex(), 0, 0)
     async with aclosing(checkout.client.at(url or checkout.bucket.url)) as old:
@@ -60,6 +67,11 @@ async def _closed_last(client: BucketClient) -> str | None:
             break
         url, forward = forward.url, found.forward
     return url if forward else None
+
+
+def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
+    rows = view.scan(keys.JOB, prefix_end(keys.JOB))
+    return [key.removeprefix(keys.JOB).decode() for key, _, version in rows if version > commit]
 
 
 class _Open(Exception):
@@ -90,6 +102,8 @@ class _Mover:
         self._note.message += f": {message}" * bool(message)
         self._copier = Copier(checkout, old, to, progress)
         self._may_be_closed = False
+        self._last_view: LocalView | None = None  # if it was this run that closed the old place
+        self._revoked: set[str] = set()  # the tokens of open grants whose holders have stopped
 
     async def run(self, fences: Sequence[Fence]) -> Move:
         to, home = self._to, None
@@ -102,7 +116,6 @@ class _Mover:
             last = HeadBytes(handover.head).whole()
             with suppress(_Open):
                 await self._open(last, handover, home or await self._resume(last))
-                await self._copier.copy_outputs()  # of attempts that ended meanwhile
         except Error as error:
             if not self._may_be_closed:
                 raise
@@ -133,9 +146,9 @@ class _Mover:
 
     async def _close(self, fences: Sequence[Fence]) -> Handover:
         checkout, old, retry = self._checkout, self._old, Retry(self._env)
-        deadline = Deadline(self._env, checkout.timeout_s * _RACING_TIMEOUTS)
-        lost_races = 0
-        while deadline.left_s():
+        patience = partial(self._env.patience, checkout.timeout_s * _RACING_TIMEOUTS)
+        left_s, lost_races = patience(), 0
+        while left_s():
             if lost_races >= _RACES_BEFORE_A_TURN:
                 lost_races, is_current = 0, await self._take_a_turn()
             else:
@@ -146,7 +159,10 @@ class _Mover:
             elif self._copier.lacking_bytes(head) > _PAUSED_BYTES:
                 with suppress(Missing):
                     await self._copier.copy(head)
-                    deadline = Deadline(self._env, checkout.timeout_s * _RACING_TIMEOUTS)
+                    left_s = patience()
+            elif stranded := self._stranded_jobs(view):
+                await self._require_stopped(stranded)
+                left_s = patience()
             else:
                 for fence in fences:
                     fence.check()
@@ -156,11 +172,34 @@ class _Mover:
                 forward = forward_between(old.bucket, self._to.bucket, head.position.round)
                 self._may_be_closed = True  # even a swap that seems to fail may land
                 if await replace_head(old, etag, closed_head(checkout.store_id, forward, handover)):
+                    self._last_view = view
                     return handover
                 lost_races += 1
             if closed := await self._handover():
                 return closed
         raise old.unavailable(f"close {old.bucket.url}")
+
+    def _stranded_jobs(self, view: LocalView) -> list[Grant]:
+        """No runner follows to another server, so its jobs would lose their leases and start again."""
+        if self._to.bucket.endpoint == self._old.bucket.endpoint:
+            return []
+        return [grant for grant in open_grants(view, JOB_LEASES) if grant.token not in self._revoked]
+
+    async def _require_stopped(self, grants: list[Grant]) -> None:
+        """With every runner drained, nobody else may be there to see that one has died."""
+        checkout, observations = self._checkout, expiry.Observations(self._checkout)
+        deadline = Deadline(self._env, max(grant.ttl_s for grant in grants) + checkout.timeout_s)
+        while grants := [grant for grant in grants if grant.token not in self._revoked]:
+            for grant in grants:
+                if await expiry.examine(checkout, grant, observations) is expiry.Liveness.REVOKED:
+                    self._revoked.add(grant.token)
+                elif not (deadline.left_s() and await expiry.seems_abandoned(checkout, grant)):
+                    raise Conflict(
+                        f"Jobs are running, such as {grant.name.removeprefix(JOB_LEASES)!r}, and would start again on "
+                        f"another server. So the store was only backed up to {self._to.bucket.url}. "
+                        "Pause the queues or drain the runners, and move it once those jobs have ended."
+                    )
+            await asyncio.sleep(1)
 
     async def _take_a_turn(self) -> bool:
         """Far from a busy store, a swap never wins a race."""
@@ -173,11 +212,8 @@ class _Mover:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
         at, to = last.position, self._to
         found = await self._hand_over(last, handover.heartbeats)
-        draft = Draft(at.lineage, at.commit, at.digest)
-        draft.decide(new_id(at.round, 1, self._env.random), Verdict.COMMITTED, self._note)
-        frame = draft.frame(at, to.fine_time())
-        index = replace(with_home(last.index, home), floor=frame.round)
-        body = last.then(frame, index, CombinerInfo(), self._env.tuning).encode()
+        id, index = new_id(at.round, 1, self._env.random), replace(last.index, home=home, floor=at.round + 1)
+        body = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning).encode()
         while await to.swap(names.HEAD, body, found.replaces):
             found = await self._require_waiting(at.round)
 
@@ -202,8 +238,16 @@ class _Mover:
             found.append(await self._require_waiting(round))
             await in_lanes([(client, key) for key in heartbeats for client in markers], mark, _HEARTBEAT_LANES)
 
-        await run_all([self._copier.copy(last), mark_all()])
+        await run_all([self._copier.copy(last), self._copy_last_outputs(), mark_all()])
         return found[0]
+
+    async def _copy_last_outputs(self) -> None:
+        """Listing all of them again would lengthen the pause with every job that the ledger keeps."""
+        if (view := self._last_view) is None:
+            return await self._copier.copy_outputs()
+        ids = set(await self._env.offload(partial(_jobs_changed_after, view, self._copier.outputs_commit)))
+        ids.update(grant.name.removeprefix(JOB_LEASES) for grant in open_grants(view, JOB_LEASES))
+        await self._copier.copy_outputs(sorted(map(output.folder_of, ids)))
 
     async def _require_waiting(self, round: int) -> Standing:
         """The new place, while it holds only an earlier state of the store that was closed at that round."""

@@ -59,7 +59,7 @@ class Wanted:
         if frame.is_reset:
             return True
         if self._marks:
-            return any(map(frame.may_change, self._marks.values()))
+            return any(frame.may_change(mark) and frame.may_change_under(key) for key, mark in self._marks.items())
         return not self._prefix or frame.may_change_under(self._prefix)
 
     def may_be_attached(self, note: Note) -> bool:

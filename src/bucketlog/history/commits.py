@@ -15,6 +15,7 @@ from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
+from bucketlog.history.later_writes import REVERTS
 from bucketlog.history.past import snapshot_for
 from bucketlog.local.merge import cut
 from bucketlog.protocol.frames import Frame, Note
@@ -114,7 +115,7 @@ class CommitLog(reading.Resumable[list[Commit]]):
             system = [
                 Change(show_key(key), None, value is None, number, lineage)
                 for key, value in zip(own.keys, own.values, strict=True)
-                if key >= SYSTEM and not key.startswith(_JOB_QUEUE)
+                if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
             if count or (not wanted.is_narrow and (query.system or max(own.keys, default=b"") < SYSTEM)):

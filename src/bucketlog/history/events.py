@@ -64,3 +64,4 @@ class Reverted(Struct, frozen=True):
     skipped: list[str]  # keys that had been changed since
     commits: int  # that it made
     dry_run: bool
+    jobs: list[str] = []  # the ids of those that the commit submitted, which are left as they are

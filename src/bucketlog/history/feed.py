@@ -10,12 +10,13 @@ from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive
 from bucketlog.history.events import Change, Event, LineageChanged
+from bucketlog.history.sieve import Sieve, Sleeper
 from bucketlog.protocol import divergence
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import Changes
+from bucketlog.protocol.records import Changes, shared_prefix
 
 Batch = tuple[list[Event], int]  # with the commit through which the feed is then complete
 
@@ -42,7 +43,15 @@ class Feed(reading.Resumable[Batch]):
         self._chain = after.chain if isinstance(after, Position) else None  # at that round, if known
         self._is_placed = isinstance(after, Position)
         self._import_from = self._start  # how far into an import's records the feed is
+        self._sieve = Sieve.of(checkout)
+        self._sleeper: Sleeper | None = None
+        self._read_to = after if isinstance(after, Position) else None
         super().__init__(self._follow)
+
+    @property
+    def slept_through(self) -> int:
+        """The commit through which it was last complete with nothing to give. Safe from any thread."""
+        return sleeper.passed.commit if (sleeper := self._sleeper) else 0
 
     async def _follow(self) -> AsyncGenerator[Batch, None]:
         """It raises if it cannot start. From then on it waits out any outage."""
@@ -60,6 +69,7 @@ class Feed(reading.Resumable[Batch]):
                     if self._round <= lost_at:
                         raise reading.history_gone(head, self._commit + 1)
                 is_lost = False
+                await self._sleep()
                 newest = await self._checkout.wait_for_round(self._round)
                 retry.reset()
                 async with aclosing(self._read(newest.round)) as batches:
@@ -70,6 +80,16 @@ class Feed(reading.Resumable[Batch]):
             except Unavailable as error:
                 logger.warning("the change feed is waiting for the bucket: %s", error)
                 await retry.pause(first_s=1)
+
+    async def _sleep(self) -> None:
+        """Through the rounds that leave its keys alone."""
+        if self._through == math.inf and (since := self._read_to) and since.round == self._round:
+            with self._sieve.sleeping([shared_prefix(self._start, self._end)], since) as self._sleeper:
+                try:
+                    await self._sleeper.woken.wait(math.inf)
+                finally:
+                    at = self._read_to = self._sleeper.passed
+                    self._round, self._chain, self._commit = at.round, at.chain, max(self._commit, at.commit)
 
     def _find_place(self, head: Head) -> None:
         self._round, self._chain, self._is_placed = reading.round_before(head, self._commit + 1), None, True
@@ -91,6 +111,7 @@ class Feed(reading.Resumable[Batch]):
                             async for batch in batches:
                                 yield batch
                     self._round, self._chain = frame.round, frame.chain
+                    self._read_to = frame.position(self._checkout.store_id)
 
     async def _events(self, frame: Frame) -> AsyncGenerator[Batch, None]:
         checkout, lineage = self._checkout, frame.lineage.hex()
@@ -111,7 +132,8 @@ class Feed(reading.Resumable[Batch]):
                         yield [*decoded(changes, self._start, self._end, lineage)], self._commit
             self._import_from = self._start
         else:
-            events += decoded(await reading.changes_in(checkout, frame), self._start, self._end, lineage, self._commit)
+            changes = await self._sieve.changes(frame, self._start, self._end)
+            events += decoded(changes, self._start, self._end, lineage, self._commit)
         self._commit = int(min(frame.commit, self._through))
         if self._commit < frame.commit:
             events = [event for event in events if event.commit <= self._commit]

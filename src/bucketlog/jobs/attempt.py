@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
 from bucketlog.jobs import keys, ledger, output, submit
-from bucketlog.jobs.custody import Custody, OwnJob
+from bucketlog.jobs.board import Board
+from bucketlog.jobs.custody import Custody, OwnJob, RunnerFenced
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor, split_result
 from bucketlog.jobs.holds import HoldsEdit, is_contention, released_by
@@ -28,6 +29,7 @@ from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
+from bucketlog.jobs.states import Move
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease, Tenure
@@ -65,6 +67,7 @@ class RunnerParts(Struct, frozen=True):
     executor: Executor
     reporter: Reporter
     readiness: Readiness
+    board: Board
     stopping: asyncio.Event = field(default_factory=asyncio.Event)  # follows `control`, on the loop
     brief_names: set[str] = set()  # whose last attempts here were brief
 
@@ -89,7 +92,8 @@ class LiveAttempt:
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
-        self._ending = Ending()
+        self._transcript = Transcript(runner.checkout, job, entry.id)
+        self._ending = Ending(self._transcript)
         self._stop = asyncio.Event()
         self._stopped_as: Outcome | None = None
         self._is_spared = False  # it uses none of the job's `attempts`
@@ -136,7 +140,7 @@ class LiveAttempt:
         """Stop its code if the job was cancelled, or the runner is told to stop."""
         if self._runner.control.is_stopping:
             self._interrupt("stopped")
-        if self.phase is Phase.SAVING:
+        if self.phase in (Phase.CLAIMING, Phase.SAVING):
             return
         with suppress(Corrupt):
             record = self._checkout.view().get(keys.job_key(self.id))
@@ -208,10 +212,11 @@ class LiveAttempt:
         job = RunningJob(self.id, stored.name, decode_value(stored.args), generation, number)
         tenure = custody.tenure = Tenure(custody.lease)
         self._tell("started")
+        self.phase = Phase.RUNNING
+        self.interrupt_as_needed()
         uploads = []
         if self._definition.share_output:
-            self._ending.transcript = Transcript(self._checkout, self._definition, self.id, generation)
-            uploads.append(asyncio.create_task(self._ending.transcript.keep_uploading()))
+            uploads.append(asyncio.create_task(self._transcript.keep_uploading(generation)))
         running = asyncio.create_task(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
@@ -271,10 +276,10 @@ class LiveAttempt:
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
     def _tail(self) -> output.Tail:
-        return output.Tail(self.id, self._ending.output.decode(errors="replace"), _short(self._ending.exception))
+        return output.Tail(self.id, self._transcript.tail.decode(errors="replace"), _short(self._ending.exception))
 
     async def _keep_output(self) -> None:
-        if self._ending.output:
+        if self._transcript.tail:
             try:
                 await output.keep_locally(self._checkout, self._custody.claim.first_generation, self._tail())
             except OSError as error:
@@ -282,9 +287,9 @@ class LiveAttempt:
 
     async def _share_output(self) -> None:
         """It is tried before each try at the completion, which never waits for it to succeed."""
-        if self._ending.transcript and self._ending.output and not self._is_output_shared:
+        if self._definition.share_output and self._transcript.tail and not self._is_output_shared:
             try:
-                await self._ending.transcript.finish(self._ending.exception)
+                await self._transcript.finish(self._custody.claim.first_generation, _short(self._ending.exception))
                 self._is_output_shared = True
             except Unavailable as error:
                 self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared. {error}")
@@ -303,9 +308,11 @@ class LiveAttempt:
                 result = build_request(**fields), jobs
                 if failure is None:
                     return await self._close("done", "", result)
-                return await self._close("failed", failure, result)
+                return await self._close("failed", self._transcript.secrets.masked(failure), result)
             except (Conflict, InvalidInput) as refusal:
-                return await self._close("failed", f"Its result was not saved. {refusal}")
+                return await self._close("failed", ending.refusal(refusal))
+            except RunnerFenced:
+                return await self._close("stopped", "The job or lease that its runner ran under has ended.")
         if ending.was_signalled and not control.is_draining:
             await asyncio.sleep(_OWN_SIGNAL_WAIT_S)
         if ending.was_signalled and control.is_draining:
@@ -317,7 +324,7 @@ class LiveAttempt:
         self, outcome: Outcome, error: str, result: tuple[Request, submit.NewJobs] | None = None
     ) -> Attempt:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
-        custody, plans = self._custody, itertools.count()
+        custody, board, plans = self._custody, self._runner.board, itertools.count()
 
         async def completion(job: OwnJob) -> tuple[JobRecord, Request]:
             await self._share_output()
@@ -333,9 +340,9 @@ class LiveAttempt:
                 self._after(job.stored, attempt, now),
                 result if result and not is_cancelled else (Request(), {}),
             )
-            view = await self._checkout.read(lambda view: view, 0) if submit.have_dependencies(jobs) else job.view
-            edit = HoldsEdit(view, now)
-            edit.assume(self.id, ledger.transition(job.entry, stored, ""))
+            view = await submit.view_for(self._checkout, jobs, None) if jobs else job.view
+            edit = HoldsEdit(view, self._checkout.client.clock.latest())
+            edit.assume(self.id, ledger.transition(job.entry, stored, ""), board.may_have_ties(self.id, view))
             submit.add_to(edit, view, jobs)
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
             holds = edit.request(admits=next(plans) == 0)
@@ -350,13 +357,15 @@ class LiveAttempt:
         definition, kept_from = self._definition, self._checkout.client.clock.latest()
         if attempt.outcome in ("lost", "stopped", "cancelled"):
             stored = replace(stored, spared=stored.spared + self._is_spared)
-            return stored.abandoned(attempt, self._custody.claim, kept_from)
+            return stored.abandoned(attempt, self._custody.claim, kept_from, Move.GIVE_UP)
         stored = stored.with_attempt(attempt)
         if attempt.outcome == "done":
-            return stored.ended("done", kept_from, definition.keep_days)
-        if (failures := stored.count("failed", "timeout")) > definition.retries:
-            return stored.ended("failed", kept_from, definition.keep_days)
-        return replace(stored, due_at=round(now + definition.retry_delay_s(failures), 3))
+            move = Move.SUCCEED
+        elif (failures := stored.count("failed", "timeout")) > definition.retries:
+            move = Move.FAIL
+        else:
+            move, stored = Move.HAND_BACK, stored.delayed(now, definition.retry_delay_s(failures))
+        return stored.moved(move, kept_from, definition.keep_days, is_claimed=True)
 
     async def _hand_back(self) -> None:
         """It has not started, so it leaves no trace."""
@@ -378,7 +387,7 @@ class LiveAttempt:
                     self.successor = successor
                 return
             except Error as error:
-                if isinstance(error, Conflict) and is_contention(error):  # then the completion must be planned again
+                if isinstance(error, Conflict) and is_contention(error, completion):  # it must be planned again
                     self._find_next = find_next
                     raise
         await lease.release(completion)

@@ -12,6 +12,7 @@ from typing import Final
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.delay_watch import Delay
 from bucketlog.jobs.hold_board import HoldBoard
 from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.ledger import Capabilities
@@ -24,6 +25,7 @@ Place = tuple[Lane, int]  # and the priority that it has here
 Slot = tuple[bytes, float]  # capabilities as stored, since when it has been idle here
 
 _REMEMBERED_LANES: Final = 20_000
+_DESERTION_GAP_S, _DESERTION_SPELL_S = 2.0, 0.75
 _DUE_AT_ONCE: Final = b"[0,"
 _KIND_AT: Final = len(keys.LEDGER)
 _KIND_BYTES: Final = _KIND_AT + 3
@@ -39,7 +41,8 @@ class Board:
     def __init__(self, capabilities: Capabilities, definitions: Mapping[str, JobDefinition]) -> None:
         self._priorities = {name: job.priority for name, job in definitions.items()}
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
-        self.deserted_at = -math.inf  # when a slot last left the line with no claim, though jobs were due
+        self.deserted_at = -math.inf  # when slots last kept leaving the line with no claim, though jobs were due
+        self._desertions = -math.inf, -math.inf  # the first and last of the latest spell
         self._paused: frozenset[str] = frozenset()  # queues whose jobs are left out
         self.change_capabilities(capabilities)
         self._clear()
@@ -82,12 +85,17 @@ class Board:
 
     @property
     def has_work(self) -> bool:
+        """Whether a job that this runner could do is due, or only waits for its time."""
         is_waiting = self._delayed or any(self._levels.values())
-        return bool(self.running or is_waiting or self.holds.has_delayed(self.capabilities.jobs))
+        return bool(is_waiting) or any(map(self.is_open, filter(None, self.holds.delays.values())))
 
     @property
     def next_due_at(self) -> float:
         return self._due_times[0][0] if self._due_times else math.inf
+
+    def may_have_ties(self, id: str, view: LocalView) -> bool:
+        """It spares most completions a search, for which the copy would sort every recent change."""
+        return self.position != view.position or keys.job_key(id) in self.holds.ties
 
     def lists_capabilities(self, hash: str) -> bool:
         return keys.CAPABILITIES + hash.encode() in self._stored_capabilities
@@ -130,7 +138,7 @@ class Board:
         while self.next_due_at <= bucket_time:
             _, version, key = heapq.heappop(self._due_times)
             if self._delayed.get(key) == version and (place := self._place(key)):
-                del self._delayed[key]
+                self._drop_delay(key)
                 self._add_due(key, place, version, now)
 
     def _load(self, view: LocalView, now: float) -> None:
@@ -169,7 +177,7 @@ class Board:
                 if value:
                     slots[key] = value, now
                 elif version != claimed_in and self.due_count:
-                    self.deserted_at = now
+                    self._note_desertion(now)
             elif kind == _RUNNING:
                 if value:
                     running[key] = value
@@ -189,13 +197,20 @@ class Board:
                 else:
                     kept.pop(key, None)
 
+    def _note_desertion(self, now: float) -> None:
+        """One slow job, or one runner's hiccup, holds up its next for a second. Only a spell of them can starve it."""
+        first, last = self._desertions
+        self._desertions = first, _ = first if now - last < _DESERTION_GAP_S else now, now
+        if now - first > _DESERTION_SPELL_S:
+            self.deserted_at = now
+
     def _apply_waiting(self, key: bytes, value: bytes | None, version: int, now: float) -> None:
         start, level, waiting = self._last_added
         if value and waiting[1] == version and key.startswith(start) and value.startswith(_DUE_AT_ONCE):
-            self._delayed.pop(key, None)
+            self._drop_delay(key)
             level[key] = waiting  # the jobs of one submission are mostly alike
         elif place := self._place(key):
-            self._delayed.pop(key, None)
+            self._drop_delay(key)
             if place[1] in self._levels:
                 self._busiest_level = self._levels[place[1]]
                 self._busiest_level.pop(key, None)
@@ -203,13 +218,22 @@ class Board:
                 self._add_due(key, place, version, now)
             elif value:
                 self._delayed[key] = version
-                heapq.heappush(self._due_times, (ledger.decode(value, tuple[float, int])[0], version, key))
+                due_at, *began_at, _ = ledger.decode(value, list[float])  # 0.1.0 did not say when it began
+                heapq.heappush(self._due_times, (due_at, version, key))
+                self.holds.watch.note(key, Delay(max(began_at, default=0), due_at, now))
+
+    def _drop_delay(self, key: bytes) -> None:
+        if self._delayed.pop(key, None):
+            self.holds.watch.forget(key)
 
     def _add_due(self, key: bytes, place: Place, version: int, now: float) -> None:
         lane, priority = place
         level = self._levels.setdefault(priority, {})
         level[key] = waiting = lane, version, now
         self._last_added = key[: key.index(0) + 1], level, waiting
+
+    def is_open(self, lane: Lane) -> bool:
+        return self.capabilities.can_do(lane) and self.capabilities.queue_of(lane) not in self._paused
 
     def _place(self, key: bytes) -> Place | None:
         start = key[: key.index(0)]
@@ -218,6 +242,6 @@ class Board:
                 self._places.clear()
             lane = name, _, priority = keys.parse_lane(start)
             self._places[start] = None
-            if self.capabilities.can_do(lane) and self.capabilities.queue_of(lane) not in self._paused:
+            if self.is_open(lane):
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]

@@ -22,6 +22,7 @@ from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler
+from bucketlog.maintenance import leftovers
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
@@ -67,6 +68,8 @@ class Chores:
             yield JobChore(self.undo_holds, min([*holds.ended.values(), *holds.open_gates.values()]))
         elif holds.delays:
             yield JobChore(self.undo_holds, now + holds.next_due_at - clock.earliest())
+        if misdated := holds.watch.misdated(clock):
+            yield JobChore(self.redate_delays, min(delay.redate_at(clock) for delay in misdated.values()))
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
@@ -80,7 +83,7 @@ class Chores:
             await self._checkout.commit(ledger.joined(*requests))
 
     async def undo_holds(self) -> None:
-        """Those that no completion undid: 0.1.0, a takeover or a rewind ended the job, or two commits crossed."""
+        """Those that no completion undid: a takeover or a rewind ended the job, or two commits crossed."""
         holds, clock = self._board.holds, self._checkout.client.clock
 
         def undoing(view: LocalView) -> Request:
@@ -96,12 +99,27 @@ class Chores:
         if (request := await self._checkout.read(undoing, None)).writes.keys:
             await self._checkout.commit(request)
 
+    async def redate_delays(self) -> None:
+        watch, clock = self._board.holds.watch, self._checkout.client.clock
+
+        def redating(view: LocalView) -> Request:
+            edit, now = HoldsEdit(view, clock.latest()), self._checkout.env.now()
+            ripe = ((key, delay) for key, delay in watch.misdated(clock).items() if delay.redate_at(clock) <= now)
+            for key, delay in islice(ripe, _BATCH_JOBS):
+                edit.redate_delay(key, delay.due_at, delay.watched_out_at - now)
+            return replace(edit.request(), message="correct delays that a wrong clock dated")
+
+        if (request := await self._checkout.read(redating, None)).writes.keys:
+            await self._checkout.commit(request)
+
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
         checkout, (now, _) = self._checkout, self._checkout.client.clock.proven_bounds()
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
-        await checkout.commit(Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger"))
+        marking = Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger")
+        swept = await checkout.read(lambda view: leftovers.sweeping(view, [keys.IDLE, *leftovers.LINES], now), None)
+        await checkout.commit(ledger.joined(marking, swept))
         unused = self._board.unused_capabilities()
         expired = await read_whole_ledger(checkout, lambda view: _expired(view, now), None) + unused
         for start in range(0, len(expired), _BATCH_JOBS):
@@ -111,13 +129,16 @@ class Chores:
         await output.delete_shared_of_pruned(checkout)
 
 
+def _is_entangled(view: LocalView, id: str) -> bool:
+    """What is left of it would be taken for part of the next job with its id."""
+    return bool(view.get(keys.running_key(id)) or view.get(keys.unmet_key(id)) or any(ties_of(view, id)))
+
+
 def _expired(view: LocalView, now: float) -> list[Expectation]:
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
     old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
     ids = (key.removeprefix(keys.JOB).decode() for key, _ in old)
-    jobs = [
-        job for job, id in zip(old, ids, strict=True) if not (view.get(keys.running_key(id)) or any(ties_of(view, id)))
-    ]
+    jobs = [job for job, id in zip(old, ids, strict=True) if not _is_entangled(view, id)]
     counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
     unused = [(key, version) for key, count, version in counts if count == b"0"]
     return (

@@ -12,7 +12,6 @@ from cronsim import CronSim, CronSimError
 from msgspec import Struct
 
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs import ledger
 
 MAX_MISSED_SLOTS: Final = 1000
 ON_TIME_S: Final = 300.0  # a slot older than this was missed
@@ -26,9 +25,6 @@ _NICKNAMES: Final = {
     "@yearly": "0 0 1 1 *",
     "@annually": "0 0 1 1 *",
 }
-_NEVER: Final = 32_503_680_000  # the year 3000
-_OFFSET_BIAS_MINUTES: Final = 2000
-_FRACTION: Final = 10_000
 
 
 def require_schedule(schedule: object, timezone: object) -> None:
@@ -126,32 +122,14 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     slot: int
     utc_offset_s: int
 
-    def encode(self) -> bytes:
-        """A time just before the slot, which 0.1.0 takes to mean that it must submit nothing earlier."""
-        return b"%d.%04d" % (self.slot - 1, self.utc_offset_s // 60 + _OFFSET_BIAS_MINUTES)
 
-
-class OldMark(Struct, frozen=True, gc=False):
-    """As 0.1.0 leaves it. Slots up to this time were submitted, but it does not say by which schedule."""
-
-    through: int
-
-
-STOPPED: Final = Mark(_NEVER, 0)
-
-
-@lru_cache(maxsize=256)  # marks that moved together are equal
-def decode(value: bytes) -> Mark | OldMark:
-    seconds, fraction = divmod(round(ledger.decode(value, float) * _FRACTION), _FRACTION)
-    return Mark(seconds + 1, (fraction - _OFFSET_BIAS_MINUTES) * 60) if fraction else OldMark(seconds)
-
-
-def mark_at(timezone: str, slot: float) -> Mark:
-    return Mark(int(slot), _utc_offset_s(timezone, slot)) if slot < _NEVER else STOPPED
+def mark_at(timezone: str, slot: float) -> Mark | None:
+    """None for the slot that never comes."""
+    return Mark(int(slot), _utc_offset_s(timezone, slot)) if slot < math.inf else None
 
 
 @lru_cache(maxsize=256)
-def advance(schedule: str, timezone: str, missed: str, mark: Mark, now: int) -> tuple[list[int], Mark]:
+def advance(schedule: str, timezone: str, missed: str, mark: Mark, now: int) -> tuple[list[int], Mark | None]:
     """The slots to submit, now that the mark's has come, and the mark after them."""
     here = _own_instant(schedule, timezone, mark)
     # This zone data may put the following slots before the marked one. They then keep the mark's offset.
@@ -159,10 +137,10 @@ def advance(schedule: str, timezone: str, missed: str, mark: Mark, now: int) -> 
     slots = [mark.slot] if missed != "skip" or mark.slot > now - ON_TIME_S else []
     slots += [slot + lag_s for slot in slots_to_submit(schedule, timezone, missed, here, now - lag_s)]
     following = mark_at(timezone, next_slot(schedule, timezone, max(here, now - lag_s)))
-    return slots[-most_kept(missed) :], Mark(following.slot + lag_s, following.utc_offset_s - lag_s)
+    return slots[-most_kept(missed) :], following and Mark(following.slot + lag_s, following.utc_offset_s - lag_s)
 
 
-def first_after(schedule: str, timezone: str, now: float, last: Mark | None) -> Mark:
+def first_after(schedule: str, timezone: str, now: float, last: Mark | None) -> Mark | None:
     """The local time of `last` is past too, even if this zone or this zone data has yet to reach it."""
     after = max(int(now), _own_instant(schedule, timezone, last)) if last else int(now)
     return mark_at(timezone, next_slot(schedule, timezone, after))

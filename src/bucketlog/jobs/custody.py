@@ -1,11 +1,13 @@
 """A runner's hold on one attempt, from its claim to its end. It outlasts any one lease.
 
 The attempt is still this runner's while the ledger shows its claim, or shows it as the last attempt and `lost`: a
-watcher closed the grant, but nobody has started the job since. Every commit here expects the job's records to be as
-they were read, so of two that race, or of one whose outcome is unknown and the next, at most one lands.
+watcher closed the grant, but nobody has started the job since, or acted on its end. Every commit here expects the job's
+records to be as they were read, so of two that race, or of one whose outcome is unknown and the next, at most one
+lands.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Final, TypeVar
@@ -19,23 +21,30 @@ from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, L
 from bucketlog.jobs import holds, keys, ledger
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
+from bucketlog.jobs.states import Move
 from bucketlog.leases.acquire import obtain
-from bucketlog.leases.fences import borrowers
+from bucketlog.leases.fences import borrowers, own_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.records import version_of
 
 T = TypeVar("T")
 Release = Callable[[HeldLease, Request], Awaitable[None]]
 
 _PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError
+_FIRST_PAUSE_S: Final = 0.01  # the last of a fan-in is refused once, and the next step waits for its second try
 _LONGEST_PAUSE_S: Final = 2.0
 _WITHDRAWING_S: Final = 2.0
 
 
 class _TryAgain(Exception):
     pass
+
+
+class RunnerFenced(Exception):
+    """The runner is itself a job, or under a lease, and that has ended."""
 
 
 class OwnJob(Struct, frozen=True):
@@ -60,6 +69,7 @@ class Custody:
         self._ttl_s = ttl_s
         self._release = release
         self._lineage = checkout.position.lineage
+        self._enclosing = own_fences(checkout)  # of the runner itself
         self._waiting = entry
         self.id = entry.id
         self.claim = claim
@@ -67,7 +77,7 @@ class Custody:
     async def take(self, request: Request, fences: Sequence[Fence] = ()) -> None:
         """Claim the job, in one commit with `request`. Raises `Conflict` if it has gone to someone else."""
         try:
-            await self._take(request, fences)
+            await self._take(request, [*fences, *self._enclosing])
         except asyncio.CancelledError:
             with suppress(Error, TimeoutError):
                 async with asyncio.timeout(_WITHDRAWING_S):
@@ -103,27 +113,38 @@ class Custody:
     ) -> JobRecord | None:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
-        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`.
+        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`, or `RunnerFenced`.
         """
         refused: Request | None = None
 
         async def try_to_close() -> JobRecord | None:
             nonlocal refused
+            await self.lease.wait_for_borrowers(math.inf)  # another job's write may outlast any timeout of ours
             if (job := await self._read()) is None:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
                 return entry.stored if entry else None
             stored, extra = await ending(job)
             request = ledger.joined(extra, ledger.transition(job.entry, stored, ""), Request(expect=job.expect))
+            if has_result and self._enclosing:
+                request = replace(request, fences=[await self._open_fence(fence) for fence in self._enclosing])
             try:
                 await self._commit_end(job, request, stored, has_result)
             except Conflict as conflict:
-                if refused and refused.expect == request.expect and not holds.is_contention(conflict):
+                if refused and refused.expect == request.expect and not holds.is_contention(conflict, request):
                     raise
                 refused = request
                 raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
             return stored
 
         return await self._persist(try_to_close)
+
+    async def _open_fence(self, fence: Fence) -> tuple[bytes, int]:
+        generation = fence.generation
+        with suppress(LeaseLost):
+            fence.check()
+            if await self._checkout.read(lambda view: version_of(view, fence.key), 0) == generation:
+                return fence.key, generation
+        raise _TryAgain if await fence.goes_on_after(generation) else RunnerFenced
 
     def is_mine(self, attempt: Attempt) -> bool:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
@@ -185,15 +206,16 @@ class Custody:
                 return None
             return OwnJob(view, entry, stored, read_grant(view, job_lease(self.id)) if entry.is_held else None)
         last = stored.attempts[-1] if len(stored.attempts) > stored.excused else None  # `retry` asks for a new run
-        if last and last.outcome == "lost" and self.is_mine(last) and stored.state in ("pending", "lost"):
-            restored = replace(stored, state="pending", attempts=stored.attempts[:-1], keep_until=None)
-            if (expect := holds.leave_to_run(view, self.id, stored.name)) is not None:
-                return OwnJob(view, entry, restored, None, expect)
-        return None
+        is_held_back = stored.state == "pending" and not view.get(keys.waiting_key(stored.lane, self.id))
+        if not (last and last.outcome == "lost" and self.is_mine(last)) or is_held_back:
+            return None
+        if (expect := holds.HoldsEdit(view, 0).leave_to(Move.RESUME, self.id, stored)) is None:
+            return None
+        return OwnJob(view, entry, replace(stored.moved(Move.RESUME, 0), attempts=stored.attempts[:-1]), None, expect)
 
     async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:
         retry = Retry(self._checkout.env)
         while True:
             with suppress(*_PASSING_TROUBLES, also):
                 return await step()
-            await retry.pause(longest_s=_LONGEST_PAUSE_S)
+            await retry.pause(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)

@@ -1,8 +1,9 @@
 """What a runner's own workspace says that each job is. The log never carries a command."""
 
+import os
 import re
 import tomllib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Final, Literal
 
@@ -24,6 +25,7 @@ MAX_CONFIG_BYTES: Final = 16 << 20
 MAX_TRIES: Final = 100
 MAX_LIMIT: Final = 1_000_000
 LONGEST_BACKOFF_S: Final = 3600.0
+_NAMES_IN_A_WARNING: Final = 5
 
 JobFunction = Callable[[RunningJob], Any]
 
@@ -47,7 +49,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     keep_days: float = DEFAULT_KEEP_DAYS
     share_output: bool = False  # put its output in the bucket, where every checkout can read it
     secrets: list[str] = []  # variables to mask there, besides those whose names suggest a secret
-    limit: int | Literal["none"] | None = None  # how many run at once in the fleet; None follows the store
+    limit: int | Literal["none"] | None = None  # how many run at once in the fleet
     limit_by: str | None = None  # an argument, each of whose values has that limit
 
     def __post_init__(self) -> None:
@@ -89,17 +91,43 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         return min(self.backoff * 2.0 ** (failures - 1), max(self.backoff, LONGEST_BACKOFF_S))
 
 
-def gather_definitions(
-    config: Path, functions: Mapping[str, JobFunction | JobDefinition], *, must_exist: bool
+def find_definitions(
+    workspace: Path,
+    opened_at: Path,
+    config: str | os.PathLike[str] | None,
+    functions: Mapping[str, JobFunction | JobDefinition] | None,
 ) -> dict[str, JobDefinition]:
-    """A function takes the place of the file's job of the same name."""
-    definitions = read_config(config) if must_exist or config.exists() else {}
-    for name, given in functions.items():
+    """Those of `config`, or of the workspace's file. A function takes the place of the file's job of the same name."""
+    path = workspace / CONFIG_NAME if config is None else Path(config).absolute()
+    definitions = {}
+    if config is not None or not functions or path.exists():
+        if config is None:
+            _require_no_nearer_file(workspace, opened_at)
+        definitions = read_config(path)
+    for name, given in (functions or {}).items():
         definition = given if isinstance(given, JobDefinition) else JobDefinition(function=given)
         definitions[require_label(name, "job name")] = definition
-    if not definitions:
-        raise InvalidInput(f'No job is defined. Add [jobs.NAME] with `command = ["program", ...]` to {config}.')
     return definitions
+
+
+def _require_no_nearer_file(workspace: Path, opened_at: Path) -> None:
+    """As in a git worktree inside a checkout, whose user expects its own jobs to run on its own files."""
+    for folder in opened_at, *opened_at.parents:
+        if workspace in folder.parents and (folder / CONFIG_NAME).exists():
+            raise InvalidInput(
+                f"{folder} has its own {CONFIG_NAME}, but the checkout is {workspace}, where jobs would run. To use "
+                f"this folder's jobs, run `bucketlog join URL` in it. To use the checkout's, pass -C {workspace}."
+            )
+
+
+def difference_warning(setting: str, names: Sequence[str]) -> str:
+    shown, more = ", ".join(map(repr, names[:_NAMES_IN_A_WARNING])), len(names) - _NAMES_IN_A_WARNING
+    if more > 0:
+        shown += f" and {more:,} more"
+    return (
+        f"This runner's {setting} for {shown} differs from the store's, so it follows the store's. "
+        "`bucketlog apply --dry-run` shows how, and `bucketlog apply` changes the store's."
+    )
 
 
 def read_config(path: Path) -> dict[str, JobDefinition]:

@@ -14,6 +14,8 @@ import types
 from collections.abc import Awaitable, Callable, Generator
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -22,11 +24,13 @@ from msgspec import Struct
 from bucketlog.checkout import Checkout
 from bucketlog.environment import write_all
 from bucketlog.errors import CannotStart, InvalidInput
+from bucketlog.job_clock import on_clock
 from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
-from bucketlog.jobs.model import OUTPUT_BYTES, RunningJob
+from bucketlog.jobs.model import RunningJob
 from bucketlog.jobs.transcript import Transcript
-from bucketlog.leases.fences import fenced_by
+from bucketlog.leases.fences import entered_fences, fenced_by
 from bucketlog.leases.holder import Tenure
+from bucketlog.local.folder import WORKSPACE_VARIABLE
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_json, require_transaction
 
 T = TypeVar("T")
@@ -35,25 +39,25 @@ _LAST_OUTPUT_WAIT_S: Final = 1.0  # a process that left the job's group may hold
 _CANCEL_GRACE_S: Final = 5.0
 _STOPPED_STATUSES: Final = [128 + number for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
 _CANCEL_WAIT_S: Final = 1.0
+_FROZEN_LOOK_S: Final = 0.1
+_SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
 
 
 class Ending(Struct):
     """Filled in as the code runs, so that an attempt that is cut short keeps its output."""
 
+    transcript: Transcript
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
     was_signalled: bool = False  # it failed after a signal to stop, which may have come from outside
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
-    output: bytes = b""
     exception: str = ""
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
-    transcript: Transcript | None = None  # if its output is shared
 
-    def add_output(self, data: bytes) -> None:
-        self.output = (self.output + data)[-OUTPUT_BYTES:]
-        if self.transcript:
-            self.transcript.write(data)
+    def refusal(self, error: Exception) -> str:
+        """Why its result was not saved, fit for the log."""
+        return f"Its result was not saved. {self.transcript.secrets.masked_in_part(str(error))}"
 
 
 class Executor:
@@ -79,7 +83,9 @@ class Executor:
             try:
                 temporary = tempfile.TemporaryDirectory(prefix="bucketlog-job-", ignore_cleanup_errors=True)
                 folder = Path(cleanup.enter_context(temporary))
-                (unstarted := folder / "unstarted").touch()
+                unstarted = folder / "unstarted"
+                if definition.function:
+                    unstarted.touch()
                 bystander = self._living_bystander()
                 pipe = os.pipe()
             except OSError as error:
@@ -89,7 +95,7 @@ class Executor:
             if not ending.succeeded:
                 ending.was_signalled = ending.exit_status in _STOPPED_STATUSES or bystander.poll() is not None
             if definition.function and unstarted.exists() and not (stop.is_set() or ending.was_signalled):
-                last_line = ending.output.decode(errors="replace").strip().rpartition("\n")[2]
+                last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
                 raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
 
     def close(self) -> None:
@@ -122,7 +128,7 @@ class Executor:
             if not await tenure.goes_on_after(0):
                 return
             try:
-                with fenced_by(self._checkout, tenure):
+                with on_clock(tenure.clock), fenced_by(self._checkout, tenure):
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
                     else:
@@ -135,8 +141,8 @@ class Executor:
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
                 ending.error = f"It raised {type(error).__name__}."
-                ending.exception = traceback.format_exception_only(error)[-1].strip()
-                ending.add_output(traceback.format_exc().encode(errors="replace"))
+                ending.exception = ending.transcript.secrets.masked(traceback.format_exception_only(error)[-1].strip())
+                ending.transcript.write(traceback.format_exc().encode(errors="replace"))
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -181,8 +187,11 @@ class Executor:
             "BUCKETLOG_RESULT": str(result_file),
         }
         reading, writing = pipe
-        relay = _in_thread(lambda: _relay_output(reading, ending))
+        relay = _relay_output(reading, ending.transcript)
         workspace = self._checkout.folder.parent
+        env[WORKSPACE_VARIABLE] = str(workspace)
+        if os.environ.get("BUCKETLOG_DIR"):  # the runner may have been told of another checkout
+            env["BUCKETLOG_DIR"] = str(workspace)
         try:
             ending.exit_status = await run_child(
                 self._checkout, tenure, argv, env=env, cwd=workspace, stdout=writing, stderr=writing, stop=stop
@@ -190,14 +199,14 @@ class Executor:
         finally:
             os.close(writing)
             await asyncio.wait([relay], timeout=_LAST_OUTPUT_WAIT_S)
-            relay.cancel()
         ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
         try:
-            result = await self._checkout.env.offload(lambda: _read_result(result_file))
+            read = partial(_read_result, result_file)
+            result = await self._checkout.env.offload(read) if _is_large(result_file) else read()
             if not ending.exit_status or split_result(result)[1] is not None:
                 ending.result, ending.succeeded = result, not ending.exit_status
         except InvalidInput as error:
-            ending.error = f"{ending.error} Its result was not saved. {error}".lstrip()
+            ending.error = f"{ending.error} {ending.refusal(error)}".lstrip()
 
 
 def split_result(result: Any) -> tuple[dict[str, Any], str | None]:
@@ -209,22 +218,45 @@ def split_result(result: Any) -> tuple[dict[str, Any], str | None]:
     return require_transaction({name: value for name, value in result.items() if name != "fail"}), failure
 
 
+def _is_large(path: Path) -> bool:
+    with suppress(OSError):
+        return path.stat().st_size > _SMALL_RESULT_BYTES
+    return False
+
+
 def _read_result(path: Path) -> Any:
     if not path.exists():
         return None
     if not path.is_file():
         raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
     text = read_text(path, 2 * MAX_COMMIT_BYTES)
-    return None if text.strip() in ("", "null") else parse_json(text, "BUCKETLOG_RESULT")
+    if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
+        raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
+    return parse_json(text, "BUCKETLOG_RESULT", may_quote=False)
 
 
-def _relay_output(pipe: int, ending: Ending) -> None:
-    """On a thread, so that a slow reader of our standard error holds up the job and never the renewals."""
-    with open(pipe, "rb", buffering=0) as source:
-        while chunk := source.read(1 << 16):
-            ending.add_output(chunk)
-            with suppress(OSError):
-                write_all(2, chunk)
+def _relay_output(pipe: int, transcript: Transcript) -> asyncio.Future[None]:
+    """Any output goes through a thread, so that a slow reader of our standard error holds up only the job."""
+    loop, source = asyncio.get_running_loop(), open(pipe, "rb", buffering=0)  # noqa: SIM115
+    read, ended = partial(source.read, 1 << 16), loop.create_future()
+
+    def relay(first: bytes) -> None:
+        with source:
+            for chunk in chain([first], iter(read, b""), [b""]):
+                masked = transcript.write(chunk, is_last=not chunk)
+                with suppress(OSError):
+                    write_all(2, masked)
+
+    def on_readable() -> None:
+        loop.remove_reader(pipe)
+        if first := read():
+            _in_thread(partial(relay, first)).add_done_callback(lambda _: ended.set_result(None))
+        else:
+            source.close()
+            ended.set_result(None)
+
+    loop.add_reader(pipe, on_readable)
+    return ended
 
 
 def _in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
@@ -246,7 +278,7 @@ def _in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
 
 @types.coroutine
 def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None, T]:
-    """Await `work`, but hold back each of its wakings, even a cancellation, until the tenure is resumed or ended."""
+    """Await `work`, but hold back its wakings, even a cancellation, while it or a lease that it took is suspended."""
     steps = _awaiting(work)
     thrown: BaseException | None = None
     while True:
@@ -263,7 +295,7 @@ def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None,
             raise
         except BaseException as error:
             thrown = error
-        while tenure.is_suspended:
+        while _is_frozen(tenure):
             try:
                 yield from _thaw(tenure).__await__()
             except asyncio.CancelledError as error:
@@ -274,6 +306,12 @@ async def _awaiting(work: Awaitable[T]) -> T:
     return await work
 
 
+def _is_frozen(tenure: Tenure) -> bool:
+    return not tenure.has_ended and any(isinstance(it, Tenure) and it.freezes for it in entered_fences())
+
+
 async def _thaw(tenure: Tenure) -> None:
-    if not await tenure.goes_on_after(0):
+    while _is_frozen(tenure):
+        await asyncio.sleep(_FROZEN_LOOK_S)
+    if tenure.has_ended:
         await asyncio.sleep(_CANCEL_WAIT_S)  # so that it wakes to the cancellation that is on its way

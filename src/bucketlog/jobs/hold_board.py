@@ -1,10 +1,11 @@
 """What a runner knows of the holds: which are ready to be undone, and what operators have asked for."""
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from typing import TypeVar
 
 from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.delay_watch import Delay, DelayWatch
 from bucketlog.jobs.holds import decode_limit
 from bucketlog.protocol.records import Entry, State
 
@@ -18,8 +19,9 @@ class HoldBoard:
         self.ties: dict[bytes, set[bytes]] = {}  # by the key of the job that they wait for
         self.ended: dict[bytes, float] = {}  # jobs that have ended and still have ties, and since when
         self.open_gates: dict[str, float] = {}  # with room and a line, and since when
-        self.delays: dict[bytes, bytes] = {}
+        self.delays: dict[bytes, keys.Lane | None] = {}  # None if its job is gone
         self.next_due_at = math.inf  # of those
+        self.watch = DelayWatch()  # over those, and the delays of jobs that wait for a runner
         self.orders: dict[bytes, Entry] = {}  # pauses, drains and the roll call
         self.paused: frozenset[str] = frozenset()
         self._lines: dict[str, set[bytes]] = {}
@@ -27,9 +29,6 @@ class HoldBoard:
         self._limits: dict[str, int] = {}
         self._suspects: dict[bytes, None] = {}
         self._changed_gates: dict[str, None] = {}
-
-    def has_delayed(self, names: Container[str]) -> bool:
-        return any(ledger.decode(name, str) in names for name in self.delays.values())
 
     def note_job(self, key: bytes, value: bytes | None) -> None:
         """A change to the record of a job that has ties. A pending job's has no `state`."""
@@ -53,7 +52,8 @@ class HoldBoard:
             self._changed_gates |= dict.fromkeys(self._lines)
         elif key.startswith(keys.DELAYS):
             self.delays.pop(key, None)
-            self.delays |= {key: value} if value else {}
+            self.watch.forget(key)
+            self.delays |= {key: None} if value else {}
             self.next_due_at = -math.inf
         elif key.startswith(keys.ORDERS):
             self.orders.pop(key, None)
@@ -81,6 +81,11 @@ class HoldBoard:
             if not self._permits.get(gate):
                 self._permits.pop(gate, None)
         if self.next_due_at == -math.inf:
+            for key in [key for key, lane in self.delays.items() if lane is None]:
+                if entry := ledger.load(read(), keys.waiting_id(key)):
+                    self.delays[key] = entry.stored.lane
+                    if entry.stored.due_at == (due_at := keys.due_at_of(key)):
+                        self.watch.note(key, Delay(entry.stored.delay_began_at, due_at, now))
             self.next_due_at = keys.due_at_of(min(self.delays)) if self.delays else math.inf
         self._suspects, self._changed_gates = {}, {}
 

@@ -1,14 +1,18 @@
 """Keeps a job from the runners until its dependencies have ended and its limit has room. No I/O.
 
-A held job has no record under `WAITING`, so no runner of any release can claim it. Whatever waits for a job's end
-is a *tie* under that job's id. The commit that ends the job undoes its ties, or if it does not, a chore does.
+A pending job passes three gates: its dependencies, its delay and its limit. `_move_on` puts it at the first that is
+shut, and only a job that has passed them all has a record under `WAITING`. A gate can shut again, when a dependency is
+retried or a limit is lowered, so each asks anew about those before it, and so does the claim.
+
+Whatever waits for a job's end is a *tie* under that job's id. The commit that ends the job undoes its ties, or if it
+does not, a chore does.
 """
 
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
 from heapq import merge
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 import msgspec
@@ -21,6 +25,7 @@ from bucketlog.errors import Conflict
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobEntry, JobRecord
 from bucketlog.jobs.model import MAX_PRIORITY
+from bucketlog.jobs.states import MOVES, Move, allows
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, State, prefix_end, show_key
@@ -34,6 +39,7 @@ class Limit(Struct, frozen=True, omit_defaults=True):
     most: int
     by: str | None = None
     priority: int = 0  # the definition's
+    is_new: bool = False  # jobs that were running when it was set have yet to be counted
 
     def gate(self, job: JobRecord) -> str:
         if self.by is None:
@@ -61,39 +67,53 @@ class HoldsEdit:
         self._changed_jobs: deque[str] = deque()
         self._joined: dict[str, list[bytes]] = {}  # by gate that may have room: the places that this commit adds
 
-    def assume(self, id: str, transition: Request) -> None:
+    def assume(self, id: str, transition: Request, may_have_ties: bool = True) -> None:
         """The same commit has those writes, which change that job."""
         self._assumed.update(zip(transition.writes.keys, transition.writes.values, strict=True))
-        self._changed_jobs.append(id)
+        if may_have_ties:
+            self.follow_up(id)
+
+    def find(self, id: str) -> JobRecord | None:
+        return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
 
     def add(self, id: str, job: JobRecord, sequence: int) -> None:
-        """A job that the ledger does not hold."""
+        """A job that the ledger does not hold, after dependencies that it does."""
         self._expect[keys.job_key(id)] = 0
-        self._start_waiting(id, job, sequence)
+        times = [other.submitted_at for dependency in job.after if (other := self.find(dependency))]
+        self._move_on(id, replace(job, after_submitted_at=times), sequence)
 
     def revive(self, id: str, job: JobRecord) -> None:
         """Make it pending and due. Raises `Conflict`, and changes nothing, if a dependency rules that out."""
-        if reason := self._unmet(job)[1]:
-            raise Conflict(f"The job {id!r} cannot run. {reason} Retry that first, or submit this one anew.")
-        for key in keys.job_key(id), keys.running_key(id), keys.waiting_key(job.lane, id), keys.unmet_key(id):
-            self._get(key)
+        if job.when == "done" and not job.attempts:  # one that has started has seen them done
+            for dependency, other in self._dependencies(job):
+                has_ended = other is None or self._has_ended(dependency, other)
+                if has_ended and (reason := _objection(dependency, other, job.when)):
+                    raise Conflict(f"The job {id!r} cannot run. {reason} Retry that first, or submit this one anew.")
+        self._get(keys.job_key(id))
+        self._get(keys.unmet_key(id))
         self.drop_holds(id, job)
-        self._changes |= dict.fromkeys([keys.running_key(id), keys.waiting_key(job.lane, id)])
-        job = replace(job, due_at=None, ready_at=round(self._now, 3))
-        if self._get(keys.unmet_key(id)):  # 0.1.0 cancelled it, which dropped its `after` and left its ties
+        for key in keys.running_key(id), keys.waiting_key(job.lane, id):
+            self._delete(key)
+        if self._peek(keys.unmet_key(id)):  # only its ties know what it waits for, if 0.1.0 cancelled it
             self._changes[keys.job_key(id)] = ledger.encode(job)
         else:
-            self._start_waiting(id, job, len(self._changes))
+            self._release(id, replace(job, due_at=None))
+
+    def remove(self, id: str, job: JobRecord) -> None:
+        """Of a job that has ended. Those that wait for it hear of that first."""
+        self._undo_ties(id, len(self._changes) + _MOST_FURTHER_CHANGES)
+        if any(map(self._peek, ties_of(self._view, id))):
+            raise Conflict(f"Runners are still releasing the jobs that waited for {id!r}. Try again once they have.")
+        self.drop_holds(id, job)
+        self._changes |= dict.fromkeys([keys.job_key(id), keys.running_key(id)])
 
     def drop_holds(self, id: str, job: JobRecord) -> None:
         """Of a job that is being cancelled, or made due. A place in line is dropped when it comes first."""
-        if job.due_at and self._get(delay := keys.delay_key(job.due_at, id)):
-            self._changes[delay] = None
+        if job.due_at:
+            self._delete(keys.delay_key(job.due_at, id))
         if job.after and self._peek(keys.unmet_key(id)):
-            ties = (keys.tie_key(dependency, id) for dependency in job.after)
-            self._changes |= dict.fromkeys([keys.unmet_key(id), *filter(self._peek, ties)])
-            self._adds.pop(keys.unmet_key(id), None)
-            self._at_least.pop(keys.unmet_key(id), None)
+            self._changes |= dict.fromkeys(keys.tie_key(dependency, id) for dependency in job.after)
+            self._set_unmet(id, 0)
 
     def follow_up(self, id: str) -> None:
         """Undo the job's ties, if it has ended."""
@@ -103,27 +123,44 @@ class HoldsEdit:
         self._joined.setdefault(gate, [])
 
     def end_delay(self, key: bytes) -> None:
-        if self._get(key):
-            self._changes[key] = None
-            self._release(keys.waiting_id(key), is_due=True)
+        id = keys.waiting_id(key)
+        if self._delete(key) and (job := self._held_job(id)) and key == keys.delay_key(job.due_at or 0, id):
+            self._release(id, replace(job, due_at=None))
 
-    def enforce_limit(self, id: str, sequence: int = 0) -> None:
-        """Bring a waiting or running job under its name's limit, which is newer than it or was unknown to 0.1.0."""
-        if (job := self._job(id)) is None or (limit := self._limit(job.name)) is None:
-            return
-        if (permit := self._get(keys.permit_key(id))) and ledger.decode(permit[0], str) == limit.gate(job):
-            return
-        if permit:
-            self._return_permit(id, permit)
-        if self._get(keys.running_key(id)):
-            self._give_permit(id, limit.gate(job))
-        elif self._get(key := keys.waiting_key(job.lane, id)):
-            self._changes[key] = None
-            self._place(id, replace(job, ready_at=round(self._now, 3)), sequence)
+    def redate_delay(self, key: bytes, due_at: float, left_s: float) -> None:
+        """Of the job that waits under that key, for a runner or for its line, if it is still due then."""
+        if (job := self.find(id := keys.waiting_id(key))) and job.due_at == due_at and self._delete(key):
+            self._release(id, job.delayed(self._now, left_s) if left_s > 0 else replace(job, due_at=None))
 
-    def set_limit(self, name: str, limit: Limit | None) -> None:
-        self._get(keys.limit_key(name))
-        self._changes[keys.limit_key(name)], self._limits[name] = ledger.encode(limit), limit
+    def recall(self, id: str) -> None:
+        """Take a job that waits for a runner through the gates again, since one has shut behind it."""
+        if (job := self.find(id)) and self._delete(keys.waiting_key(job.lane, id)):
+            self._release(id, job)
+
+    def count_running(self, name: str) -> bool:
+        """If the name's limit is new, give its running jobs permits, room or not. False if it is not new.
+
+        The commit that set the limit could not, since a claim may have crossed it. No later claim can.
+        """
+        limit = self._limits[name] = decode_limit(self._get(keys.limit_key(name)))
+        if not (limit and limit.is_new):
+            return False
+        self._limits[name] = replace(limit, is_new=False)
+        self._changes[keys.limit_key(name)] = ledger.encode(self._limits[name])
+        for key, _, _ in self._view.scan(keys.RUNNING, prefix_end(keys.RUNNING)):
+            entry = ledger.load(self._view, key.removeprefix(keys.RUNNING).decode())
+            if entry and entry.stored.name == name and self._get(key):
+                self._return_permit(entry.id)
+                self._give_permit(entry.id, limit.gate(entry.stored))
+        return True
+
+    def leave_to(self, move: Move, id: str, job: JobRecord) -> list[Expectation] | None:
+        """What a claim must expect, so that every gate is open when it lands. None if the job must be recalled.
+
+        An attempt that resumes has met its dependencies already.
+        """
+        is_open = allows(job.stage(), move) and (move is Move.RESUME or self._awaited(job) == ([], None))
+        return list(self._expect.items()) if is_open and self._has_turn(id, job) and not self._changes else None
 
     def request(self, *, admits: bool = True) -> Request:
         """With all that follows from the changes. Unless it `admits`, any room under a limit is left to the chore."""
@@ -137,88 +174,111 @@ class HoldsEdit:
             [(key, ledger.encode(number)) for key, number in numbers.items() if number]
             for numbers in (self._adds, self._at_least, self._at_most)
         )
-        expect = list(self._expect.items()) if changes else []
+        expect = list(self._expect.items())
         return Request(ledger.writes_of(changes), expect, adds=adds, at_least=at_least, at_most=at_most)
+
+    def _move_on(self, id: str, job: JobRecord, sequence: int) -> None:
+        """Store a pending job, which is at no gate, at the first one that is shut."""
+        awaited, reason = self._awaited(job)
+        self._changes[keys.job_key(id)] = ledger.encode(job)
+        if reason:
+            self._skip(id, job, reason)
+        elif awaited:
+            self._return_permit(id)
+            self._changes |= {keys.tie_key(dependency, id): ledger.encode(job.when) for dependency in awaited}
+            self._set_unmet(id, len(awaited))
+        elif self._has_turn(id, job) or (limit := self._limit(job.name)) is None:
+            self._changes |= ledger.store(id, job, sequence)  # runners see to its delay
+        elif job.due_at:
+            self._return_permit(id)
+            self._changes[keys.delay_key(job.due_at, id)] = ledger.encode(job.name)
+        else:
+            gate, priority = limit.gate(job), limit.priority if job.priority is None else job.priority
+            since = 0 if self._return_permit(id) else self._view.position.commit  # it was ahead of those in line
+            self._changes[key := keys.line_key(gate, MAX_PRIORITY - priority, since, sequence, id)] = b"null"
+            self._joined.setdefault(gate, []).append(key)
+
+    def _release(self, id: str, job: JobRecord) -> None:
+        self._move_on(id, replace(job, ready_at=round(self._now, 3)), len(self._changes))
 
     # Dependencies
 
-    def _unmet(self, job: JobRecord) -> tuple[list[str], str | None]:
-        """The dependencies that have not ended, or why it can never run. One that has started before has met them."""
-        unmet = []
-        for dependency in () if job.attempts else job.after:
-            if (other := self._job(dependency)) and not self._has_ended(dependency, other):
-                unmet.append(dependency)
-            elif reason := _objection(dependency, other, job.when):
-                return [], reason
-        return unmet, None
+    def _dependencies(self, job: JobRecord) -> Iterator[tuple[str, JobRecord | None]]:
+        """None for one that has been pruned. A job that is done stays so, and need not be expected to."""
+        for index, id in enumerate(job.after):
+            other = ledger.decode(found[0], JobRecord) if (found := self._peek(keys.job_key(id))) else None
+            if other is None or not job.depends_on(index, other):
+                yield id, None
+                continue
+            if other.state != "done":
+                self._get(keys.job_key(id))
+            yield id, other
 
-    def _start_waiting(self, id: str, job: JobRecord, sequence: int) -> None:
-        unmet, reason = self._unmet(job)
-        if reason:
-            self._cancel(id, job, reason)
-        elif unmet:
-            self._changes[keys.job_key(id)] = ledger.encode(job)
-            self._changes |= {keys.tie_key(dependency, id): ledger.encode(job.when) for dependency in unmet}
-            self._changes[keys.unmet_key(id)] = ledger.encode(len(unmet))
-        else:
-            self._place(id, job, sequence)
+    def _awaited(self, job: JobRecord) -> tuple[list[str], str | None]:
+        """The dependencies that have not ended, or why it can never run. One is pruned only after it has been met."""
+        awaited = []
+        for id, other in self._dependencies(job):
+            if other and not self._has_ended(id, other):
+                awaited.append(id)
+            elif other:
+                self._rely_on(id, other)
+                if reason := _objection(id, other, job.when):
+                    return [], reason
+        return awaited, None
+
+    def _rely_on(self, id: str, job: JobRecord) -> None:
+        if MOVES[job.stage()][Move.RELY] is not job.stage():
+            self._changes[keys.job_key(id)] = ledger.encode(job.moved(Move.RELY, self._now))
 
     def _undo_ties(self, id: str, most_changes: int) -> None:
         ties = list(islice(ties_of(self._view, id), _MOST_FURTHER_CHANGES))
-        if not ties or ((job := self._job(id)) and not self._has_ended(id, job)):
+        if not ties or ((job := self.find(id)) and not self._has_ended(id, job)):
             return
+        if job:
+            self._rely_on(id, job)
         for key in ties:
             if len(self._changes) >= most_changes:
                 return
-            if (tie := self._get(key)) is None:
-                continue
             if key == keys.permit_key(id):
-                self._return_permit(id, tie)
-                continue
-            self._changes[key], dependent = None, keys.waiting_id(key)
-            reason = _objection(id, job, ledger.decode(tie[0], str))
-            if reason and (held := self._held_job(dependent)):
-                self._cancel(dependent, held, reason)
-            else:
-                self._count_down(dependent)
+                self._return_permit(id)
+            elif tie := self._delete(key):
+                dependent, reason = keys.waiting_id(key), _objection(id, job, ledger.decode(tie[0], str))
+                if reason and (held := self._held_job(dependent)):
+                    self._skip(dependent, held, reason)
+                else:
+                    self._count_down(dependent)
 
     def _count_down(self, id: str) -> None:
         if self._count(key := keys.unmet_key(id)) > 1:
             self._adds[key] -= 1
             self._at_least[key] = 1  # so of those that end together, the last is refused and plans again
-        else:
-            self._get(key)
-            self._changes[key] = None
-            self._adds.pop(key, None)
-            self._at_least.pop(key, None)
-            self._release(id)
+            return
+        self._get(key)
+        self._set_unmet(id, 0)
+        if job := self._held_job(id):
+            self._release(id, job)
 
-    def _cancel(self, id: str, job: JobRecord, reason: str) -> None:
+    def _set_unmet(self, id: str, count: int) -> None:
+        self._changes[key := keys.unmet_key(id)] = ledger.encode(count) if count else None
+        self._adds.pop(key, None)
+        self._at_least.pop(key, None)
+
+    def _skip(self, id: str, job: JobRecord, reason: str) -> None:
         self.drop_holds(id, job)
-        self._changes[keys.unmet_key(id)] = None
-        self._changes[keys.job_key(id)] = ledger.encode(replace(job.ended("cancelled", self._now), reason=reason))
+        self._set_unmet(id, 0)
+        self._changes[keys.job_key(id)] = ledger.encode(replace(job.moved(Move.SKIP, self._now), reason=reason))
         self._changed_jobs.append(id)
 
     # Limits
 
-    def _release(self, id: str, is_due: bool = False) -> None:
-        if (job := self._held_job(id)) and not self._get(keys.unmet_key(id)):
-            job = replace(job, ready_at=round(self._now, 3), due_at=None if is_due else job.due_at)
-            self._place(id, job, len(self._changes))
-
-    def _place(self, id: str, job: JobRecord, sequence: int) -> None:
-        limit = self._limit(job.name)
-        if limit is None or self._get(keys.permit_key(id)):
-            self._changes |= ledger.store(id, job, sequence)
-            return
-        self._changes[keys.job_key(id)] = ledger.encode(job)
-        if job.due_at:
-            self._changes[keys.delay_key(job.due_at, id)] = ledger.encode(job.name)
-        else:
-            gate, priority = limit.gate(job), limit.priority if job.priority is None else job.priority
-            key = keys.line_key(gate, MAX_PRIORITY - priority, self._view.position.commit, sequence, id)
-            self._changes[key] = b"null"
-            self._joined.setdefault(gate, []).append(key)
+    def _has_turn(self, id: str, job: JobRecord) -> bool:
+        """A permit from before this commit is void if its limit has since been regrouped, or lowered past the count."""
+        if (limit := self._limit(job.name)) is None:
+            return True
+        gate, permit = limit.gate(job), self._get(keys.permit_key(id))
+        if permit is None or ledger.decode(permit[0], str) != gate:
+            return False
+        return keys.permit_key(id) in self._changes or self._stored_count(keys.permits_key(gate)) <= limit.most
 
     def _admit(self, gate: str, joined: list[bytes], most_changes: int) -> None:
         limit, start, count_key = self._limit(keys.name_of(gate)), keys.line_of(gate), keys.permits_key(gate)
@@ -226,49 +286,53 @@ class HoldsEdit:
         for key in merge(sorted(joined), (key for key, _, _ in self._view.scan(start, prefix_end(start)))):
             if self._count(count_key) >= most or len(self._changes) >= most_changes:
                 return
-            if self._get(key):
-                self._changes[key], id = None, keys.waiting_id(key)
-                if (job := self._held_job(id)) and limit and limit.gate(job) == gate and self._is_ready(id, job):
+            id = keys.waiting_id(key)
+            if self._delete(key) and (job := self._held_job(id)) and not self._get(keys.unmet_key(id)):
+                if limit and limit.gate(job) == gate and not job.due_at:
                     self._at_most[count_key] = limit.most
+                    self._return_permit(id)
                     self._give_permit(id, gate)
-                    job = job if keys.job_key(id) in self._changes else replace(job, ready_at=round(self._now, 3))
-                    self._changes |= ledger.store(id, job, len(self._changes))
+                if keys.job_key(id) in self._changes:
+                    self._move_on(id, job, len(self._changes))
                 else:
-                    self._release(id)
-
-    def _is_ready(self, id: str, job: JobRecord) -> bool:
-        return not (job.due_at or self._get(keys.unmet_key(id)) or self._get(keys.permit_key(id)))
+                    self._release(id, job)
 
     def _give_permit(self, id: str, gate: str) -> None:
         self._changes[keys.permit_key(id)] = ledger.encode(gate)
         self._adds[keys.permits_key(gate)] += 1
 
-    def _return_permit(self, id: str, permit: Entry) -> None:
-        self._changes[keys.permit_key(id)], gate = None, ledger.decode(permit[0], str)
-        self._adds[keys.permits_key(gate)] -= 1
-        self.open(gate)
+    def _return_permit(self, id: str) -> bool:
+        if permit := self._peek(keys.permit_key(id)) and self._delete(keys.permit_key(id)):
+            self._adds[keys.permits_key(gate := ledger.decode(permit[0], str))] -= 1
+            self.open(gate)
+        return permit is not None
 
     # Reading, through this commit's own changes
 
     def _limit(self, name: str) -> Limit | None:
         if name not in self._limits:
-            self._limits[name] = decode_limit(self._get(keys.limit_key(name)))
+            self.count_running(name)
         return self._limits[name]
 
     def _held_job(self, id: str) -> JobRecord | None:
-        job = self._job(id)
+        job = self.find(id)
         is_held = job and job.state == "pending" and not self._get(keys.waiting_key(job.lane, id))
         return job if is_held and not self._get(keys.running_key(id)) else None
 
     def _has_ended(self, id: str, job: JobRecord) -> bool:
-        """A cancelled job's code may run until its claim is gone."""
-        return job.state != "pending" and not (job.state == "cancelled" and self._get(keys.running_key(id)))
-
-    def _job(self, id: str) -> JobRecord | None:
-        return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
+        is_claimed = job.state == "cancelled" and bool(self._get(keys.running_key(id)))
+        return allows(job.stage(is_claimed), Move.RELY)
 
     def _count(self, key: bytes) -> int:
-        return (ledger.decode(found[0], int) if (found := self._peek(key)) else 0) + self._adds[key]
+        return self._stored_count(key) + self._adds[key]
+
+    def _stored_count(self, key: bytes) -> int:
+        return ledger.decode(found[0], int) if (found := self._peek(key)) else 0
+
+    def _delete(self, key: bytes) -> Entry | None:
+        if found := self._get(key):
+            self._changes[key] = None
+        return found
 
     def _get(self, key: bytes) -> Entry | None:
         found = self._peek(key)
@@ -296,16 +360,18 @@ def decode_limit(record: Entry | None) -> Limit | None:
 
 
 def limit_of(state: State, name: str) -> Limit | None:
-    return decode_limit(state.get(keys.limit_key(name)))
+    return (limit := decode_limit(state.get(keys.limit_key(name)))) and replace(limit, is_new=False)
 
 
-def leave_to_run(state: State, id: str, name: str) -> list[Expectation] | None:
-    """What a claim of the job must expect. None if its name has a limit, and it has no permit."""
-    limit = state.get(keys.limit_key(name))
-    expect = [(keys.limit_key(name), limit[1] if limit else 0)]
-    if decode_limit(limit) is None:
-        return expect
-    return (permit := state.get(keys.permit_key(id))) and [*expect, (keys.permit_key(id), permit[1])]
+def leave_to_run(view: LocalView, id: str) -> list[Expectation] | None:
+    job = ledger.load(view, id)
+    return None if job is None else HoldsEdit(view, 0).leave_to(Move.START, id, job.stored)
+
+
+def awaited_by(view: LocalView, id: str) -> list[str]:
+    """The job's dependencies that have not ended."""
+    edit = HoldsEdit(view, 0)
+    return edit._awaited(job)[0] if (job := edit.find(id)) else []
 
 
 def released_by(completion: Request) -> Iterator[tuple[bytes, JobEntry]]:
@@ -323,6 +389,10 @@ def ties_of(state: State, id: str) -> Iterator[bytes]:
     return (key for key, _, _ in state.scan(start, prefix_end(start)))
 
 
-def is_contention(conflict: Conflict) -> bool:
+def is_contention(conflict: Conflict, request: Request) -> bool:
     """Another commit took or released a hold first. A new plan may look the same, and yet succeed."""
-    return bool(conflict.key and conflict.key.startswith(show_key(keys.HOLDS)))
+    if not (conflict.key and conflict.key.startswith(show_key(keys.HOLDS))):
+        return False
+    # A user's key may be shown just as one of ours is.
+    rules = chain(request.expect, request.adds, request.patches, request.at_least, request.at_most)
+    return conflict.key.encode() not in (key for key, _ in rules)

@@ -14,7 +14,7 @@ CAPABILITIES: Final = LEDGER + b"skills/"  # + hash: what the runners with that 
 MARK: Final = LEDGER + b"mark/"  # + name: the time up to which its slots have been submitted
 PRUNED: Final = MARK  # no job has the empty name
 
-HOLDS: Final = LEDGER + b"hold/"  # all that keeps jobs from running; 0.1.0 ignores it
+HOLDS: Final = LEDGER + b"hold/"  # all that keeps jobs from running
 TIES: Final = HOLDS + b"tie/"  # + id, NUL, a job that waits for it; or nothing after NUL, for its own permit
 UNMET: Final = HOLDS + b"unmet/"  # + id: how many jobs it still waits for
 LIMITS: Final = HOLDS + b"limit/"  # + name

@@ -1,6 +1,6 @@
 """A job's records, and the commit that takes it from one state to the next. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cached_property
 from operator import attrgetter
 from typing import Any, Final, TypeVar
@@ -10,12 +10,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
+from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.errors import Corrupt
-from bucketlog.jobs import keys
+from bucketlog.jobs import keys, states
 from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome, When
+from bucketlog.jobs.states import MOVES, STORED_AS, Move, Stage
 from bucketlog.protocol import records
-from bucketlog.protocol.documents import decode_value
+from bucketlog.protocol.documents import decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes
 
@@ -42,23 +44,67 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     when: When = "done"
     reason: str | None = None  # which dependency cancelled it
     ready_at: float | None = None  # when it was last retried, or freed from a hold
+    after_submitted_at: list[float] = []  # of each dependency, since its id may be another job's once it is pruned
+    is_written_off: bool = False
+    delayed_at: float | None = None  # what `due_at` was counted from, unless that is `submitted_at`
 
     @property
     def lane(self) -> keys.Lane:
         return self.name, self.queue, self.priority
 
+    @property
+    def is_as_submitted(self) -> bool:
+        return self.state == "pending" and not self.attempts and self.ready_at is None
+
+    @property
+    def delay_began_at(self) -> float:
+        """0 for a retry that was stored before 0.2.0."""
+        return self.delayed_at or (0 if self.attempts else self.submitted_at)
+
+    def delayed(self, now: float, delay_s: float) -> "JobRecord":
+        return replace(self, delayed_at=round(now, 3), due_at=round(now + delay_s, 3))
+
+    def stage(self, is_claimed: bool = False) -> Stage:
+        match self.state:
+            case "pending" | "running":
+                return Stage.RUNNING if is_claimed else Stage.PENDING
+            case "cancelled":
+                return Stage.STOPPING if is_claimed else Stage.SKIPPED if self.reason else Stage.CANCELLED
+            case "lost":
+                return Stage.WRITTEN_OFF if self.is_written_off else Stage.LOST
+        return Stage.DONE if self.state == "done" else Stage.FAILED
+
+    def moved(
+        self, move: Move, now: float, keep_days: float = DEFAULT_KEEP_DAYS, *, is_claimed: bool = False
+    ) -> "JobRecord":
+        """After a move that its stage allows. A deleted job has no record, so this one stands for it."""
+        stage = MOVES[self.stage(is_claimed)][move] or self.stage()
+        reason = self.reason if stage is Stage.SKIPPED else None
+        job = replace(self, reason=reason, is_written_off=stage is Stage.WRITTEN_OFF)
+        if (state := STORED_AS[stage]) == self.state:
+            return job
+        if state != "pending":
+            return job.ended(state, now, keep_days)
+        job = replace(job, state=state, keep_until=None)
+        return replace(job, excused=len(job.attempts), spared=0) if move is Move.RETRY else job
+
+    def depends_on(self, index: int, other: "JobRecord") -> bool:
+        """Whether the job that now has the id `after[index]` is the one that was meant."""
+        if not self.after_submitted_at:  # as stored before 0.2.0
+            return other.submitted_at <= self.submitted_at + MARGIN_S
+        return other.submitted_at == self.after_submitted_at[index]
+
     def count(self, *outcomes: Outcome) -> int:
         return sum(attempt.outcome in outcomes for attempt in self.attempts[self.excused :])
 
     def with_attempt(self, attempt: Attempt) -> "JobRecord":
-        return replace(self, attempts=[*self.attempts, attempt], due_at=None)
+        return replace(self, attempts=[*self.attempts, attempt], due_at=None, delayed_at=None)
 
-    def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float) -> "JobRecord":
+    def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float, last: Move) -> "JobRecord":
         """After an attempt that gave no verdict: pending again, unless it has used all of its `attempts`."""
         stored = self.with_attempt(attempt)
-        if stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts:
-            return stored.ended("lost", now, claim.keep_days)
-        return stored
+        is_last = stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts
+        return stored.moved(last if is_last else Move.HAND_BACK, now, claim.keep_days, is_claimed=True)
 
     def ended(self, state: JobState, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "JobRecord":
         return replace(self, state=state, due_at=None, keep_until=round(now + keep_days * DAY_S, 3))
@@ -100,8 +146,14 @@ class JobEntry(Struct, frozen=True):
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
             attempt = self.claim.attempt("lost", now, error="Its lease ended before it finished.")
-            return self.stored.abandoned(attempt, self.claim, now)
+            return self.stored.abandoned(attempt, self.claim, now, Move.LOSE)
         return self.stored
+
+    def moved(self, move: Move, now: float) -> JobRecord:
+        """After a person's move. Raises `Conflict` if its stage allows none such."""
+        job = self.settled(now)
+        states.require(self.id, job.stage(self.is_held), move)
+        return job.moved(move, now, is_claimed=self.is_held)
 
     def show(self, now: float) -> Job:
         job = self.settled(now)
@@ -142,7 +194,8 @@ def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | 
     """The writes that put an unclaimed job in the ledger. `sequence` orders the jobs of one commit."""
     changes: dict[bytes, bytes | None] = {keys.job_key(id): encode(stored)}
     if stored.state == "pending":
-        changes[keys.waiting_key(stored.lane, id)] = encode((stored.due_at or 0, sequence))
+        times = (stored.due_at, stored.delay_began_at) if stored.due_at else (0,)
+        changes[keys.waiting_key(stored.lane, id)] = encode((*times, sequence))
     return changes
 
 
@@ -176,6 +229,13 @@ def joined(*requests: Request) -> Request:
     lists = {field: every(field) for field in ("expect", "adds", "at_least", "at_most")}
     message = next((each.message for each in requests if each.message), "")
     return replace(requests[0], writes=Writes(every("writes.keys"), every("writes.values")), message=message, **lists)
+
+
+def in_one_commit(requests: Iterable[Request | None], message: str) -> Request | None:
+    """None if they write nothing."""
+    request = joined(Request(message=message), *filter(None, requests))
+    require_commit_size(len(request.writes.keys), request.writes.size())
+    return request if request.writes.keys else None
 
 
 class Capabilities(Struct, frozen=True, dict=True):

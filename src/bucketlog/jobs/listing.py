@@ -1,6 +1,6 @@
 """Listing jobs. The ledger is in the order of ids, so the newest can be anywhere in it.
 
-An index by age would cost every checkout one more change for each job, and would lack the jobs that 0.1.0 submits.
+An index by age would cost every checkout one more change for each job.
 Instead the stored bytes are searched for the text that a wanted job must have, and next to nothing is decoded.
 """
 
@@ -18,7 +18,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.ledger import JobEntry, JobRecord
 from bucketlog.jobs.model import Job, JobState
-from bucketlog.protocol.records import prefix_end
+from bucketlog.protocol.records import Changes, prefix_end
 
 T = TypeVar("T")
 Age = tuple[float, str]  # when a job was submitted, and its id
@@ -43,23 +43,29 @@ async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T]
     return await checkout.repairing(read)
 
 
-def list_jobs(view: LocalView, state: str | None, name: str | None, limit: int | None, now: float) -> list[Job]:
-    """Oldest first. A limit keeps the newest."""
+def require_state(state: str | None) -> None:
     if state is not None and state not in get_args(JobState):
         raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
 
-    def wanted(entries: Iterable[JobEntry | None]) -> Iterator[Job]:
-        named = (entry.show(now) for entry in entries if entry and name in (None, entry.stored.name))
+
+def list_jobs(
+    view: LocalView, state: str | None, name: str | None, limit: int | None, now: float, id_prefix: str = ""
+) -> list[Job]:
+    """Oldest first. A limit keeps the newest."""
+    require_state(state)
+
+    def wanted(found: Iterable[JobEntry | None]) -> Iterator[Job]:
+        named = (entry.show(now) for entry in found if entry and name in (None, entry.stored.name))
         return (job for job in named if state in (None, job.state))
 
     if limit is None and state != "running":
-        return sorted(wanted(_entries(view)), key=_age)
+        return sorted(wanted(entries(view, id_prefix)), key=_age)
     # A claimed job's record does not tell its state, so those are all looked at.
-    claims = view.scan(keys.RUNNING, prefix_end(keys.RUNNING))
+    claims = view.scan(start := keys.running_key(id_prefix), prefix_end(start))
     claimed = {key.removeprefix(keys.RUNNING).decode() for key, _, _ in claims}
     newest = heapq.nlargest(len(claimed) if limit is None else limit, wanted(_load(view, claimed)), key=_age)
     if limit and state != "running":
-        search = _Search(view, name, state, limit)
+        search = _Search(view, name, state, limit, keys.job_key(id_prefix))
         while ages := search.next_candidates():
             loaded = ((age, ledger.load(view, age[1])) for age in sorted(ages, reverse=True) if age[1] not in claimed)
             current = (entry for age, entry in loaded if entry and entry.stored.submitted_at == age[0])
@@ -74,24 +80,32 @@ def failures(view: LocalView) -> Iterator[JobEntry]:
     """The jobs that have ended as `failed` or `lost`."""
     words = [b'"state":"failed"', b'"state":"lost"']
     found = {key for key, _ in view.search(keys.JOB, _END, lambda data: words[0] in data or words[1] in data)}
-    entries = _load(view, map(_id, sorted(found)))
-    return (entry for entry in entries if entry and entry.stored.state in ("failed", "lost"))
+    return (
+        entry for entry in _load(view, map(_id, sorted(found))) if entry and entry.stored.state in ("failed", "lost")
+    )
 
 
 def latest_failures(view: LocalView, limit: int, now: float) -> list[Job]:
     return [entry.show(now) for entry in heapq.nlargest(limit, failures(view), key=lambda entry: entry.version)]
 
 
+def submitted_in(changes: Changes) -> list[str]:
+    """The ids of the jobs that these changes add to the ledger."""
+    rows = zip(changes.keys, changes.values, strict=True)
+    jobs = ((key, ledger.decode(value, JobRecord)) for key, value in rows if value and key.startswith(keys.JOB))
+    return [_id(key) for key, job in jobs if job.is_as_submitted]
+
+
 class _Search:
     """Finds every job of a name and a stored state that is newer than a rising floor, and some that are outdated."""
 
-    def __init__(self, view: LocalView, name: str | None, state: str | None, limit: int) -> None:
+    def __init__(self, view: LocalView, name: str | None, state: str | None, limit: int, start: bytes) -> None:
         self._name, self._state, self._limit = name, state, limit
         self._state_text = b"" if state in (None, "pending") else b'"state":' + ledger.encode(state)
         self._name_text = b"" if name is None else b'"name":' + ledger.encode(name)
         self._floor: Age = -math.inf, ""
         self._is_recent: Callable[[bytes], object] = bool
-        self._rows = view.search(keys.JOB, _END, self._may_hold_one)
+        self._rows = view.search(start, prefix_end(start), self._may_hold_one)
 
     def _may_hold_one(self, data: bytes) -> object:
         return self._state_text in data and self._name_text in data and self._is_recent(data)
@@ -123,8 +137,8 @@ def _at_least(digits: str) -> str:
     return rf"{pattern}|\d{{{len(digits) + 1}}}"
 
 
-def _entries(view: LocalView) -> Iterator[JobEntry]:
-    for key, value, version in view.scan(keys.JOB, _END):
+def entries(view: LocalView, id_prefix: str) -> Iterator[JobEntry]:
+    for key, value, version in view.scan(start := keys.job_key(id_prefix), prefix_end(start)):
         yield ledger.entry_of(view, _id(key), ledger.decode(value, JobRecord), version)
 
 

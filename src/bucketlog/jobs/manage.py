@@ -1,26 +1,29 @@
-"""Cancelling and retrying jobs."""
+"""Cancelling, retrying and deleting jobs."""
 
+import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from graphlib import TopologicalSorter
+from itertools import accumulate, chain
 from typing import Final
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, LeaseLost, Unavailable, Unfinished
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
-from bucketlog.jobs.listing import list_jobs, read_whole_ledger
+from bucketlog.jobs.listing import entries, read_whole_ledger, require_state
 from bucketlog.jobs.model import Job
+from bucketlog.jobs.states import Move
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Changes, State, Writes
+from bucketlog.protocol.records import SYSTEM, Changes, State, Writes, prefix_end
 
-_BATCH_JOBS: Final = 500
+_BATCH_JOBS: Final = 5000
+_BATCH_BYTES: Final = 4 << 20
 
 # It gives the changes that are not in the `HoldsEdit`, or None if the job is as wanted already.
 JobEdit = Callable[[HoldsEdit, JobEntry, float], Request | None]
@@ -32,12 +35,8 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
     That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
     job, so that a retry cannot overlap it.
     """
-    stored = entry.settled(now)
-    if stored.state == "cancelled":
+    if (stored := entry.moved(Move.CANCEL, now)) == entry.settled(now):
         return None
-    if stored.state not in ("pending", "lost"):  # the runner of a lost job may yet come back to it
-        raise Conflict(f"The job {entry.id!r} has already ended as {stored.state}, so there is nothing to cancel.")
-    stored = stored.ended("cancelled", now)
     request = ledger.transition(entry, stored, f"cancel job {entry.id}")
     if not entry.is_held:
         return request
@@ -56,17 +55,18 @@ def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
 
 def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     """A job that ended without a result gets its attempts and retries anew. One that is delayed is due now."""
-    stored = entry.settled(now)
-    if entry.is_held:
-        raise Conflict(f"The job {entry.id!r} is running. Wait for it, or cancel it first.")
-    if stored.state == "done":
-        raise Conflict(f"The job {entry.id!r} is done, and a job has one result. Submit it under a new id.")
-    if stored.state != "pending":
-        stored = replace(stored, state="pending", excused=len(stored.attempts), spared=0, keep_until=None, reason=None)
-    elif stored.due_at is None:
+    if (stored := entry.moved(Move.RETRY, now)) == entry.settled(now) and stored.due_at is None:
         return None
     edit.revive(entry.id, stored)
     return Request(message=f"retry job {entry.id}")
+
+
+def delete(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
+    stored = entry.moved(Move.DELETE, now)
+    if entry.claim:  # its ties must see it as ended
+        edit.assume(entry.id, ledger.transition(entry, stored, ""))
+    edit.remove(entry.id, stored)
+    return Request(expect=entry.unchanged(), message=f"delete job {entry.id}")
 
 
 def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float) -> Request | None:
@@ -83,6 +83,7 @@ class Selection(Struct, frozen=True):
     state: str | None
     name: str | None
     since: float
+    id_prefix: str = ""
 
     def holds(self, job: Job, change: JobEdit) -> bool:
         times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
@@ -90,7 +91,8 @@ class Selection(Struct, frozen=True):
             return False
         if self.state:
             return job.state == self.state
-        return not job.has_ended if change is cancel else job.state in ("failed", "lost") or job.reason is not None
+        is_skipped = job.reason is not None  # it runs if its dependency is retried, so it is still to be cancelled
+        return is_skipped or (not job.has_ended if change is cancel else job.state in ("failed", "lost"))
 
 
 async def change_many(checkout: Checkout, change: JobEdit, selection: Selection, dry_run: bool) -> list[Job]:
@@ -98,19 +100,10 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
 
     Jobs are retried before those that wait for them, and cancelled after, so that none is set free on the way.
     """
-    clock, changed = checkout.client.clock, list[str]()
-    listed = await read_whole_ledger(
-        checkout, lambda view: list_jobs(view, selection.state, selection.name, None, clock.time()), 0
-    )
-    jobs = {job.id: job for job in listed if selection.holds(job, change)}
-    order: TopologicalSorter[str] = TopologicalSorter(dict.fromkeys(jobs, ()))
-    for job in jobs.values():
-        # An id that came back after it was pruned is another job, and could close a cycle.
-        order.add(
-            job.id, *(id for id in job.after if id in jobs and jobs[id].submitted_at <= job.submitted_at + MARGIN_S)
-        )
-    ids, size = list(order.static_order())[:: -1 if change is cancel else 1], len(jobs) if dry_run else _BATCH_JOBS
-    batch: list[str] = []
+    clock, changed, batch = checkout.client.clock, list[str](), list[str]()
+    require_state(selection.state)
+    chosen = await read_whole_ledger(checkout, lambda view: _in_order(view, change, selection, clock.time()), 0)
+    left, size = chosen[:: -1 if change is cancel else 1], _BATCH_JOBS
 
     def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
         with suppress(Conflict):
@@ -121,11 +114,12 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
 
     def plan(view: LocalView) -> Request | None:
         batch.clear()
-        return changing(view, if_still_selected, ids[:size], clock.latest())
+        return changing(view, if_still_selected, [entry.id for entry in left[:size]], clock.latest())
 
-    while ids:
+    while left:
+        size = len(left) if dry_run else _how_many_fit(left[:size])
         try:
-            if (request := await checkout.read(plan, None)) and not dry_run:
+            if (request := await read_whole_ledger(checkout, plan, None)) and not dry_run:
                 await checkout.commit(request, ambient_fences(checkout))
         except Conflict:
             size = max(1, size // 2)  # runners are taking these very jobs
@@ -135,9 +129,35 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
             stopped = f"It changed {len(changed):,} jobs, and then stopped ({type(error).__name__})."
             raise Unfinished(f"{stopped} Run it again to finish.") from error
         else:
-            changed, ids, size = changed + batch, ids[size:], min(2 * size, _BATCH_JOBS)
-    entries = await read_whole_ledger(checkout, lambda view: [ledger.load(view, id) for id in changed], None)
-    return [entry.show(clock.time()) for entry in entries if entry]
+            changed, left, size = changed + batch, left[size:], min(2 * size, _BATCH_JOBS)
+
+    def shown(view: LocalView) -> list[Job]:
+        return [entry.show(clock.time()) for id in changed if (entry := ledger.load(view, id))]
+
+    return await read_whole_ledger(checkout, shown, None)
+
+
+def _in_order(view: LocalView, change: JobEdit, selection: Selection, now: float) -> list[JobEntry]:
+    """Roughly as they would run. A cancel starts from the far end, and so meets the runners only at the last."""
+    waiting = sorted(view.scan(keys.WAITING, prefix_end(keys.WAITING)), key=lambda row: (row[2], len(row[1]), row[1]))
+    rows = chain(waiting, view.scan(keys.LINES, prefix_end(keys.LINES)))
+    places = {keys.waiting_id(key): place for place, (key, _, _) in enumerate(rows)}
+
+    def turn(entry: JobEntry) -> tuple[bool, int, float, float]:
+        return not entry.claim, -(entry.stored.priority or 0), places.get(entry.id, math.inf), entry.stored.submitted_at
+
+    chosen = (entry for entry in entries(view, selection.id_prefix) if selection.holds(entry.show(now), change))
+    jobs = {entry.id: entry for entry in sorted(chosen, key=turn)}
+    order: TopologicalSorter[str] = TopologicalSorter(dict.fromkeys(jobs, ()))
+    for id, entry in jobs.items():
+        after = enumerate(entry.stored.after)
+        order.add(id, *(it for index, it in after if it in jobs and entry.stored.depends_on(index, jobs[it].stored)))
+    return [jobs[id] for id in order.static_order()]
+
+
+def _how_many_fit(jobs: list[JobEntry]) -> int:
+    sizes = accumulate(len(ledger.encode(entry.stored)) for entry in jobs)
+    return max(1, sum(size <= _BATCH_BYTES for size in sizes))
 
 
 class UndoneJobs:
@@ -152,7 +172,7 @@ class UndoneJobs:
         for key, value, commit in zip(undone.keys, undone.values, undone.versions, strict=True):
             if value and commit in with_records and key.startswith(keys.JOB):
                 job = ledger.decode(value, ledger.JobRecord)
-                if job.state == "pending" and not job.attempts and job.ready_at is None:
+                if job.is_as_submitted:
                     self._submitted_at[key.removeprefix(keys.JOB).decode()] = job.submitted_at
 
     def endings(self, state: State) -> Writes:

@@ -1,25 +1,131 @@
-"""Replaces the values of secret variables in a job's output, wherever the stream happens to be cut."""
+"""Replaces the values of secret variables in what a job prints or says, wherever the stream happens to be cut."""
 
+import html
+import json
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import lru_cache, partial
 from typing import Final
+from urllib.parse import quote, quote_plus, unquote
 
 MASK: Final = b"***"
-_SECRET_NAME: Final = re.compile(r"SECRET|TOKEN|PASSW|PASSPHRASE|CREDENTIAL|PRIVATE|APIKEY|(^|_)(KEY|PASS)(_|$)", re.I)
+_SECRET_NAME: Final = re.compile(
+    r"SECRET|TOKEN|PASSW|PASSPHRASE|CREDENTIAL|PRIVATE|APIKEY|(^|_)(KEY|PASS)(_|$)|_PWD$", re.I
+)
+_SECRET_SETTING: Final = re.compile(r"(?i:^(pwd|sig|auth)$)|Key$")  # besides those
 _LEAST_GUESSED_BYTES: Final = 6  # or a setting such as USE_TOKEN=1 would mask every 1
+_LEAST_TOKEN_AS_USER: Final = 16  # as in https://TOKEN@host
+_LEAST_FRAGMENT_BYTES: Final = 8
+_USER_IN_URL: Final = re.compile(r"://([^\s/:]*)(?::((?:(?!://)\S)*))?@")
+_SETTING: Final = re.compile(
+    r"""(?<![\w-])(?=([\w-]+)(?:=|": ?)(?:"((?:[^"\\]|\\.)*)"|'([^']*)'|([^\s;&"']{1,999})))"""
+)
 
 
 def secrets_in(variables: Mapping[str, str], names: Collection[str]) -> set[bytes]:
-    """The values of those names and of any that suggests a secret. Tools may indent each line of a long one."""
+    """The values of those names and of any that suggests a secret, and the passwords inside any value.
+
+    Tools may indent each line of a long one.
+    """
     found = set()
     for name, text in variables.items():
+        parts = list(_passwords_in(text))
         if name in names or _SECRET_NAME.search(name):
-            value = os.fsencode(text)
-            parts = [value.strip(), *map(bytes.strip, value.splitlines())]
-            found |= {part for part in parts if len(part) >= _LEAST_GUESSED_BYTES}
-            found |= {parts[0]} if name in names and parts[0] else set()
+            parts += text, *text.splitlines()
+        found |= {value for part in parts if len(value := os.fsencode(part.strip())) >= _LEAST_GUESSED_BYTES}
+        found |= {os.fsencode(text.strip())} if name in names and text.strip() else set()
     return found
+
+
+def _passwords_in(text: str) -> list[str]:
+    """In URLs, connection strings and JSON."""
+    found = []
+    for user, password in _USER_IN_URL.findall(text):
+        if 0 < len(password) < _LEAST_GUESSED_BYTES:
+            found.append(f"//{user}:{password}@")
+        found += password, user if len(user) >= _LEAST_TOKEN_AS_USER else ""
+    for name, *values in _SETTING.findall(text):
+        if _SECRET_NAME.search(name) or _SECRET_SETTING.search(name):
+            found += "".join(values).split("\\n")
+    return found + list(map(unquote, found))
+
+
+def _backslashed(characters: str, text: str) -> str:
+    return re.sub(f"([{characters}])", r"\\\1", text)
+
+
+def _as_go_json(text: str) -> str:
+    return re.sub("[<>&]", lambda found: f"\\u{ord(found[0]):04x}", json.dumps(text, ensure_ascii=False)[1:-1])
+
+
+def _as_shell_bytes(text: str) -> str:
+    """Inside $'...', in a locale without UTF-8."""
+    return "".join(_backslashed(r"'\\", chr(byte)) if byte < 128 else f"\\{byte:o}" for byte in os.fsencode(text))
+
+
+# Text that has been escaped is often quoted again, in one of these ways.
+_QUOTINGS: Final[list[Callable[[str], str]]] = [
+    str,
+    lambda text: json.dumps(text)[1:-1],
+    lambda text: json.dumps(text, ensure_ascii=False)[1:-1],
+    lambda text: repr(text + "'\"")[1:-4],  # Python's, between single quotes
+    lambda text: repr(text + "'\"")[1:-4].replace("\\'", "'"),  # and between double ones
+    lambda text: text.replace("'", "'\\''"),  # a shell's trace
+]
+_ESCAPINGS: Final[list[Callable[[str], str]]] = [
+    *_QUOTINGS,
+    _as_go_json,
+    lambda text: json.dumps(text)[1:-1].replace("/", "\\/"),  # PHP's
+    lambda text: repr(os.fsencode(text) + b"'\"")[2:-4],
+    lambda text: repr(os.fsencode(text) + b"'\"")[2:-4].replace("\\'", "'"),
+    _as_shell_bytes,
+    lambda text: text.replace("'", "'\"'\"'"),  # `shlex.quote`
+    partial(_backslashed, r'"$`\\'),  # `export`
+    partial(_backslashed, r""" !"$&'()*,;<>?\[\\\]^`{|}"""),  # `printf %q`
+    lambda text: text.replace("'", "''"),  # SQL and YAML
+    lambda text: text.replace('"', '""'),  # CSV
+    html.escape,
+    partial(html.escape, quote=False),
+    lambda text: quote_plus(os.fsencode(text)),
+    lambda text: quote(os.fsencode(text)),
+    lambda text: quote(os.fsencode(text), safe=""),
+    lambda text: quote(os.fsencode(text), safe="!'()*"),  # JavaScript's
+]
+
+
+def _spellings(secret: bytes) -> frozenset[bytes]:
+    """Itself, and what shells, tracebacks, JSON, URLs and markup make of it."""
+    escaped = {escape(os.fsdecode(secret)) for escape in _ESCAPINGS}
+    return frozenset(os.fsencode(requote(text)) for text in escaped for requote in _QUOTINGS)
+
+
+@lru_cache(maxsize=16)  # each attempt asks, and the variables seldom change
+def _all_spellings(variables: tuple[tuple[str, str], ...], names: tuple[str, ...]) -> frozenset[bytes]:
+    return frozenset(each for secret in secrets_in(dict(variables), names) for each in _spellings(secret))
+
+
+class Secrets:
+    """What one attempt must not give away."""
+
+    def __init__(self, variables: Mapping[str, str], names: Collection[str]) -> None:
+        self._spellings = _all_spellings(tuple(variables.items()), tuple(names))
+
+    def masker(self) -> "Masker":
+        return Masker(self._spellings)
+
+    def masked(self, text: str) -> str:
+        return _masked(text.encode(errors="replace"), self._spellings)
+
+    def masked_in_part(self, message: str) -> str:
+        """For a message that quotes what the job gave, and may have cut a secret short."""
+        data, size = message.encode(errors="replace"), _LEAST_FRAGMENT_BYTES
+        fragments = {each[at : at + size] for each in self._spellings for at in range(len(each) - size + 1)}
+        return _masked(data, self._spellings | {fragment for fragment in fragments if fragment in data})
+
+
+def _masked(data: bytes, secrets: Iterable[bytes]) -> str:
+    return Masker(secrets).feed(data, is_last=True).decode(errors="replace")
 
 
 class Masker:

@@ -7,7 +7,7 @@ A slot may belong to a dead runner. So slots with no job stand behind those that
 in after a delay that grows with its depth, and its claim removes the slots that let their turn pass.
 
 In a backlog, a slot may stay in line while it runs a job that it expects to be brief. If it was wrong, it holds a job
-up at the very front until it leaves, and that job then falls to the next such slot. So once one has left, none stays.
+up at the very front until it leaves, and that job then falls to the next such slot. So if many leave, none stays.
 """
 
 import math

@@ -106,7 +106,7 @@ class Queue(Struct, frozen=True):
 
 
 class RunnerInfo(Struct, frozen=True):
-    """A runner. One that is `silent` did not answer: it is dead, far behind, or of release 0.1.0."""
+    """A runner. One that is `silent` did not answer: it is dead or far behind."""
 
     name: str
     state: Literal["up", "draining", "silent"]
@@ -149,6 +149,11 @@ def require_label(text: Any, what: str, max_bytes: int = MAX_NAME_BYTES) -> str:
 
 def require_id(id: Any) -> str:
     return require_label(id, "job id", MAX_ID_BYTES)
+
+
+def require_id_prefix(prefix: Any) -> str:
+    """An empty one is refused, since an unset variable would select every job."""
+    return "" if prefix is None else require_label(prefix, "job id's prefix", MAX_ID_BYTES)
 
 
 def require_number(number: Any, what: str, least: float, most: float, *, whole: bool = False) -> None:

@@ -4,30 +4,25 @@ The runner keeps it in its own checkout, and puts it in the bucket too if the de
 """
 
 import asyncio
-import os
-import re
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
 
 import msgspec
-import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
+from bucketlog.bucket.checksums import with_checksum
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt, Error, Unavailable
-from bucketlog.jobs import keys
+from bucketlog.history.outputs import END, check_end, read_output
+from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
-from bucketlog.local.disk import entries, replace_file
-from bucketlog.protocol.names import OUTPUTS
+from bucketlog.local.disk import disk_errors, entries, replace_file
+from bucketlog.protocol.names import OUTPUTS, SHARED_OUTPUT
 from bucketlog.protocol.records import prefix_end
-
-CHUNK_BYTES: Final = 1 << 20
-# Another store may have this prefix.
-_SHARED_KEY: Final = re.compile(OUTPUTS + "([0-9a-f]{32})/([0-9]{15})/(end|[0-9]{6})")
 
 
 class Tail(Struct, frozen=True):
@@ -40,17 +35,29 @@ class Tail(Struct, frozen=True):
 async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
     def write() -> None:
         _folder(checkout).mkdir(mode=0o700, exist_ok=True)
-        replace_file(_folder(checkout) / str(generation), msgspec.json.encode(tail), "draft")
+        replace_file(_folder(checkout) / str(generation), _encode(tail), "draft")
 
     await checkout.env.offload(write)
 
 
 async def share(checkout: Checkout, generation: int, tail: Tail) -> None:
-    await checkout.client.create(prefix_of(tail.id, generation) + "end", msgspec.json.encode(tail))
+    await upload(checkout, prefix_of(tail.id, generation) + END, _encode(tail))
+
+
+async def upload(checkout: Checkout, key: str, body: bytes) -> None:
+    """It counts only if the store is still at that place afterwards: a move takes what came before its closing."""
+    place = None
+    while place is not checkout.bucket:
+        place = checkout.bucket
+        await checkout.client.create(key, body)
+        try:
+            await checkout.sync()
+        except Error as error:
+            raise Unavailable(error.problem, advice=error.advice) from error
 
 
 async def read_shared(checkout: Checkout, id: str, generation: int) -> Tail:
-    return await checkout.client.read(prefix_of(id, generation) + "end", _decode)
+    return _decode(await read_output(checkout.client, prefix_of(id, generation) + END))
 
 
 def read_kept(checkout: Checkout, id: str, generation: int) -> Tail | None:
@@ -58,25 +65,16 @@ def read_kept(checkout: Checkout, id: str, generation: int) -> Tail | None:
     return tail if tail and tail.id == id else None
 
 
+def folder_of(id: str) -> str:
+    return f"{OUTPUTS}{_hash(id.encode())}/"
+
+
 def prefix_of(id: str, generation: int) -> str:
-    return f"{OUTPUTS}{_hash(id.encode())}/{generation:015d}/"
+    return f"{folder_of(id)}{generation:015d}/"
 
 
 def chunk_key(id: str, generation: int, number: int) -> str:
     return f"{prefix_of(id, generation)}{number:06d}"
-
-
-def wrap_chunk(data: bytes) -> bytes:
-    return zstandard.ZstdCompressor(level=1, write_checksum=True).compress(data)
-
-
-def unwrap_chunk(chunk: bytes) -> bytes:
-    try:
-        if not 0 <= zstandard.frame_content_size(chunk) <= CHUNK_BYTES:
-            raise Corrupt("it is too large for a chunk of a job's output")
-        return zstandard.decompress(chunk)
-    except zstandard.ZstdError as error:
-        raise Corrupt(f"it is not a chunk of a job's output: {error}") from None
 
 
 async def with_output(checkout: Checkout, job: Job) -> Job:
@@ -84,28 +82,50 @@ async def with_output(checkout: Checkout, job: Job) -> Job:
     return replace(job, attempts=[await _filled(checkout, job.id, attempt) for attempt in job.attempts])
 
 
-async def delete_shared_of_pruned(checkout: Checkout) -> None:
-    listed = [found for entry in await checkout.client.listing(OUTPUTS) if (found := _SHARED_KEY.fullmatch(entry.key))]
+async def delete_shared_of_pruned(checkout: Checkout, prefix: str = OUTPUTS) -> None:
+    listed = [entry.key for entry in await checkout.client.whole_listing(prefix)]
+    await checkout.client.delete(await of_pruned_jobs(checkout, listed))
+
+
+async def of_pruned_jobs(checkout: Checkout, object_keys: Iterable[str]) -> list[str]:
+    listed = [found for key in object_keys if (found := SHARED_OUTPUT.fullmatch(key))]
 
     def pruned(view: LocalView) -> list[str]:
-        kept = {_hash(key.removeprefix(keys.JOB)) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB))}
-        return [found[0] for found in listed if found[1] not in kept and int(found[2]) <= view.position.commit]
+        keys_kept = (key.removeprefix(keys.JOB) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB)))
+        ids = {_hash(id): id.decode() for id in keys_kept}
+        return [found[0] for found in listed if _is_pruned(view, ids.get(found[1]), int(found[2]))]
 
-    if listed:
-        await checkout.client.delete(await read_whole_ledger(checkout, pruned, None))
+    return await read_whole_ledger(checkout, pruned, None) if listed else []
 
 
 async def keep_deleting_local(checkout: Checkout) -> None:
-    def delete_pruned(view: LocalView) -> None:
-        for path in entries(_folder(checkout)):
-            is_known = path.name.isdecimal() and int(path.name) <= view.position.commit
-            if is_known and not ((tail := _read_local(path)) and view.get(keys.job_key(tail.id))):
-                os.unlink(path)
-
     while True:
         with suppress(Error, OSError):
-            await checkout.env.offload(lambda: delete_pruned(checkout.view()))
+            await checkout.env.offload(lambda: _delete_local_of_pruned(checkout))
         await asyncio.sleep(checkout.env.tuning.job_prune_interval_s)
+
+
+async def erase(checkout: Checkout, id: str) -> None:
+    """Delete what the bucket and this checkout have of the output of a job that has left the ledger."""
+    with disk_errors(_folder(checkout)):
+        await checkout.env.offload(lambda: _delete_local_of_pruned(checkout))
+    await delete_shared_of_pruned(checkout, folder_of(id))
+
+
+def _delete_local_of_pruned(checkout: Checkout) -> None:
+    view = checkout.view()
+    for path in entries(_folder(checkout)):
+        tail = _read_local(path)
+        if path.name.isdecimal() and _is_pruned(view, tail.id if tail else None, int(path.name)):
+            path.unlink(missing_ok=True)
+
+
+def _is_pruned(view: LocalView, id: str | None, generation: int) -> bool:
+    """Whether an attempt's job is gone, even if another has its id now."""
+    if generation > view.position.commit:
+        return False
+    entry = ledger.load(view, id) if id else None
+    return entry is None or all(attempt.generation != generation for attempt in entry.show(0).attempts)
 
 
 async def _filled(checkout: Checkout, id: str, attempt: Attempt) -> Attempt:
@@ -128,7 +148,12 @@ def _read_local(path: Path) -> Tail | None:
         return None
 
 
+def _encode(tail: Tail) -> bytes:
+    return with_checksum(msgspec.json.encode(tail))
+
+
 def _decode(data: bytes) -> Tail:
+    check_end(data)
     try:
         return msgspec.json.decode(data, type=Tail)
     except ValueError as error:

@@ -3,18 +3,18 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cached_property
-from itertools import islice
 from typing import Final
 
 from msgspec.structs import replace
 
 from bucketlog.checkout import LocalView
-from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.holds import limit_of
+from bucketlog.jobs import keys, ledger, routes
+from bucketlog.jobs.holds import awaited_by, limit_of
 from bucketlog.jobs.keys import Lane
 from bucketlog.jobs.ledger import Capabilities, JobClaim, JobEntry
 from bucketlog.jobs.listing import failures
 from bucketlog.jobs.model import DEFAULT_QUEUE, Job, Queue
+from bucketlog.leases.grants import MAX_TTL_S, is_recovering
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Row, prefix_end
 
@@ -67,7 +67,7 @@ class Survey:
         oldest: dict[bytes, tuple[int, str]] = {}  # by lane: the version and id of its first job that is due
         for key, value, version in self._under(keys.WAITING):
             lane, _, id = key.partition(b"\x00")
-            is_due = value.startswith(b"[0,") or ledger.decode(value, tuple[float, int])[0] <= self._now
+            is_due = value.startswith(b"[0,") or ledger.decode(value, list[float])[0] <= self._now
             counts[self._queue_of(keys.parse_lane(lane))]["ready" if is_due else "held"] += 1
             if is_due and (lane not in oldest or version < oldest[lane][0]):
                 oldest[lane] = version, id.decode()
@@ -88,11 +88,12 @@ class Survey:
 
     def _reason(self, job: Job) -> str:
         view, lane = self._view, (job.name, job.queue, job.priority)
-        if unmet := view.get(keys.unmet_key(job.id)):
-            ids = list(islice((id for id in job.after if view.get(keys.tie_key(id, job.id))), _IDS_IN_A_REASON))
-            more = ledger.decode(unmet[0], int) - len(ids)
-            named = ", ".join(map(repr, ids)) + f" and {more:,} more" * (more > 0) if ids else "other jobs"
+        if ids := job.after and awaited_by(view, job.id):
+            more = len(ids) - _IDS_IN_A_REASON
+            named = ", ".join(map(repr, ids[:_IDS_IN_A_REASON])) + f" and {more:,} more" * (more > 0)
             return f"It waits for {named} to {'be done' if job.when == 'done' else 'end'}."
+        if view.get(keys.unmet_key(job.id)):
+            return "It waits for a runner to see that its dependencies have ended."
         if job.due_at and job.due_at > self._now:
             return f"It waits for its {'next retry' if job.attempts else 'delay'}, in {job.due_at - self._now:,.0f} s."
         if (limit := limit_of(view, job.name)) and not view.get(keys.permit_key(job.id)):
@@ -106,6 +107,8 @@ class Survey:
         queue = self._queue_of(lane)
         if self._view.get(keys.pause_key(queue)):
             return f"The queue {queue!r} is paused."
+        if is_recovering(self._view):
+            return f"The store was recovered, so a runner must first wait {MAX_TTL_S:g} s for earlier leases to end."
         present = [self.capabilities[hash] for hash in set(self.runners.values()) if hash in self.capabilities]
         if any(each.can_do(lane) for each in present):
             return "It waits for a free runner."
@@ -114,9 +117,8 @@ class Survey:
         return f"No runner that is up can start {lane[0]!r}."
 
     def _queue_of(self, lane: Lane) -> str:
-        """One that was submitted without a queue has that of the newest definition that the ledger knows."""
-        defined = (each.queue_of(lane) for each in self.capabilities.values() if lane[0] in each.jobs)
-        return lane[1] or next(defined, DEFAULT_QUEUE)
+        """One that was submitted without a queue has its name's."""
+        return lane[1] or routes.queue_of(self._view, lane[0], self.capabilities.values()) or DEFAULT_QUEUE
 
     def _load(self, ids: Iterable[str]) -> Iterator[JobEntry]:
         return (entry for id in ids if (entry := ledger.load(self._view, id)))

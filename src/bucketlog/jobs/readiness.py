@@ -4,6 +4,7 @@ An interpreter that lacks its script exits like a script that failed, so that ha
 certain counts: a wrong guess would keep a job from ever running.
 """
 
+import asyncio
 import glob
 import math
 import os
@@ -12,6 +13,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import dropwhile
@@ -21,12 +23,15 @@ from typing import Final
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, LeaseLost
+from bucketlog.jobs import installation
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.notes import leases_folder
 
+_OUTDATED: Final = "bucketlog has changed on disk since this runner started. It takes no more jobs: start it again."
+_ALLOWED_S: Final = 0.25  # about as long as a claim takes, in which the disk could change anyway
 _FIRST_LOOK_S: Final = 4.0
 _LONGEST_LOOK_S: Final = 300.0
 _PYTHON: Final = re.compile(r"(python|pypy)[\d.]*")
@@ -62,7 +67,16 @@ class Readiness:
         self._reasons = reporter.report.cannot_start
         self._retries: dict[str, Retry] = {}
         self._aside_until: dict[str, float] = {}
+        self._allowed_until: dict[str, float] = {}
+        self._examining = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._installation = installation.load()
+        self.is_outdated = False
         self._queues = queues
+        self.follow_queues({name: definition.queue for name, definition in definitions.items()})
+
+    def follow_queues(self, queues: Mapping[str, str]) -> None:
+        """By name, the queue of the jobs that were submitted without one."""
+        self._usual_queues = queues
         self._update_capabilities()
 
     @property
@@ -71,7 +85,18 @@ class Readiness:
 
     async def allows(self, name: str) -> bool:
         """Asked before each claim, so that a job is seldom taken only to be handed back."""
-        return name not in self._aside_until and await self._examine(name)
+        if callable(self._definitions[name].function):
+            return name not in self._aside_until and await self._examine(name)
+        env = self._checkout.env
+        async with self._examining[name]:  # slots claim in crowds, and one look at the disk serves them all
+            if name not in self._aside_until and env.now() >= self._allowed_until.get(name, -math.inf):
+                # Its process is started by code from the disk, which must be the code that this runner has loaded.
+                if await env.offload(self._installation.has_changed):
+                    self.is_outdated = True
+                    self.stand_aside(name, _OUTDATED)
+                elif await self._examine(name):
+                    self._allowed_until[name] = env.now() + _ALLOWED_S
+        return name not in self._aside_until
 
     def stand_aside(self, name: str, reason: str) -> None:
         if self._reasons.get(name) != reason:
@@ -104,7 +129,7 @@ class Readiness:
 
     def _update_capabilities(self) -> None:
         names = sorted(self._definitions.keys() - self._aside_until.keys())
-        self.capabilities = Capabilities({name: self._definitions[name].queue for name in names}, self._queues)
+        self.capabilities = Capabilities({name: self._usual_queues[name] for name in names}, self._queues)
 
 
 async def require_startable(checkout: Checkout, definition: JobDefinition) -> None:

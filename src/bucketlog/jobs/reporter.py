@@ -1,6 +1,7 @@
 """Tells a runner's caller what happens, in order. A slow listener or an unread log holds up nothing but the telling."""
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -30,7 +31,8 @@ class Reporter:
             counter = "failed" if event.kind == "timeout" else event.kind
             setattr(self.report, counter, getattr(self.report, counter) + 1)
         if self._on_event is None:
-            self._queue(partial(logger.info, "job %s: %s %s", event.id, event.kind, event.error))
+            if logger.isEnabledFor(logging.INFO):
+                self._queue(partial(logger.info, "job %s: %s %s", event.id, event.kind, event.error))
         elif self._calls_on_loop:
             self._on_event(event)
         else:

@@ -26,6 +26,7 @@ from bucketlog.protocol.records import Entry
 _ANSWERS: Final = "runners/"
 _ANSWER_KEY: Final = re.compile(rf"{_ANSWERS}([0-9]{{15}})/([\w=-]+)")  # another store may have this prefix
 _PATIENCE_POLLS: Final = 5
+_LEAST_POLL_S: Final = 1.0  # a runner also needs time to answer
 _LOOK_S: Final = 0.5
 
 
@@ -53,21 +54,23 @@ async def call(checkout: Checkout) -> list[RunnerInfo]:
     await checkout.sync()
     order = ledger.writes_of({keys.ROLL_CALL: ledger.encode(round(client.fine_time(), 3))})
     commit = (await checkout.commit(Request(order, message="roll call"))).commit
-    header = checkout.health.header
-    give_up_at = env.now() + _PATIENCE_POLLS * (header.poll_s if header else 1.0)
+    give_up_at = env.work_time() + _PATIENCE_POLLS * max(_LEAST_POLL_S, checkout.health.pace_s)
     answers: dict[str, Answer] = {}
     while True:
         await asyncio.sleep(_LOOK_S)
         listed = [found for entry in await client.listing(_ANSWERS) if (found := _ANSWER_KEY.fullmatch(entry.key))]
+        outdated = []
         for found in listed:
-            with suppress(ValueError):
+            with suppress(ValueError):  # someone else's object
+                given = msgspec.json.decode(urlsafe_b64decode(found[2]), type=Answer)
                 if int(found[1]) >= commit:
-                    given = msgspec.json.decode(urlsafe_b64decode(found[2]), type=Answer)
                     answers.setdefault(given.runner, given)
+                else:
+                    outdated.append(found[0])
         runners = await checkout.read(lambda view: _described(Survey(view, client.time()), answers), 0)
-        if env.now() >= give_up_at or all(runner.state != "silent" for runner in runners):
+        if env.work_time() >= give_up_at or all(runner.state != "silent" for runner in runners):
             with suppress(Unavailable):
-                await client.delete([found[0] for found in listed if int(found[1]) < commit])
+                await client.delete(outdated)
             return runners
 
 

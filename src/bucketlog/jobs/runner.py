@@ -2,22 +2,22 @@
 
 import asyncio
 import math
-import os
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
-from pathlib import Path
+from contextlib import ExitStack, suppress
 from typing import Any, Final
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import CLOSED, Checkout, LocalView, turnaround_s
+from bucketlog.bucket.timekeeping import STAMP_KEPT_S
+from bucketlog.checkout import CLOSED, Checkout, Interest, LocalView, turnaround_s
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call
+from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call, routes, steering
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores, JobChore
-from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition, JobFunction, gather_definitions
+from bucketlog.jobs.clock_check import check_clock
+from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition
 from bucketlog.jobs.execution import Executor
 from bucketlog.jobs.ledger import JobEntry
 from bucketlog.jobs.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
@@ -27,42 +27,49 @@ from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.sweeper import Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
-from bucketlog.protocol.records import version_of
+from bucketlog.protocol.records import Entry, version_of
 from bucketlog.tasks import stop
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
 _LONGEST_NAP_S: Final = 5.0
+_CLOCK_LEAD_S: Final = 4.0  # until then the clock may seem two seconds slow
+_CLOCK_KEPT_S: Final = STAMP_KEPT_S - 2 * _CLOCK_LEAD_S
+_MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
-_LIMITING, _ANSWERING = b"limiting", b"answering"
+_MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
+_MOST_JOBS: Final = 1_000_000_000
 MAX_CONCURRENCY: Final = 1000
 
 
 async def work(
     checkout: Checkout,
-    functions: Mapping[str, JobFunction | JobDefinition],
+    definitions: Mapping[str, JobDefinition],
     *,
     async_in_threads: bool,
     concurrency: int = 1,
     ttl: float = DEFAULT_TTL_S,
     until_idle: bool = False,
     queues: Iterable[str] | None = None,
-    config: str | os.PathLike[str] | None = None,
+    max_jobs: int | None = None,
     control: WorkControl | None = None,
     on_event: Callable[[WorkEvent], object] | None = None,
 ) -> WorkReport:
     """Put a runner together, and run it until it is drained, stopped or, if asked, idle."""
     require_number(concurrency, "concurrency", 1, MAX_CONCURRENCY, whole=True)
-    path = checkout.folder.parent / CONFIG_NAME if config is None else Path(config).absolute()
-    definitions = gather_definitions(path, functions, must_exist=config is not None)
+    if max_jobs is not None:
+        require_number(max_jobs, "max_jobs", 1, _MOST_JOBS, whole=True)
+    if not definitions:
+        raise InvalidInput(f'No job is defined. Add [jobs.NAME] with `command = ["program", ...]` to {CONFIG_NAME}.')
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     executor, reporter = Executor(checkout, async_in_threads), Reporter(checkout, on_event, not async_in_threads)
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
-    parts = RunnerParts(checkout, name, definitions, require_ttl(ttl), control, executor, reporter, readiness)
+    board = Board(readiness.capabilities, definitions)
+    parts = RunnerParts(checkout, name, definitions, require_ttl(ttl), control, executor, reporter, readiness, board)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
@@ -70,9 +77,10 @@ async def work(
 
     await checkout.sync()
     await checkout.require_home()
-    await limits.publish(checkout, definitions)
+    for warning in await steering.introduce(checkout, definitions, served):
+        reporter.warn(warning)
     checkout.follow()
-    runner = Runner(parts, concurrency)
+    runner = Runner(parts, concurrency, max_jobs or math.inf)
     sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
     running = checkout.in_background(runner.run(until_idle))
@@ -90,16 +98,22 @@ async def work(
 class Runner:
     """Keeps its free slots in line, and starts each claim and chore when its turn comes."""
 
-    def __init__(self, parts: RunnerParts, concurrency: int) -> None:
+    def __init__(self, parts: RunnerParts, concurrency: int, max_jobs: float) -> None:
         self._parts, self._checkout, self._env = parts, parts.checkout, parts.checkout.env
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
-        self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency)]
+        self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency) if number < max_jobs]
+        self._claims_left = max_jobs
+        self._route_keys = list(map(routes.route_key, parts.definitions))
+        self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
-        self._board = Board(parts.readiness.capabilities, parts.definitions)
+        self._board = parts.board
         self._chores = Chores(parts.checkout, self._board, parts.definitions, parts.reporter)
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by slot or by purpose: one at a time of each
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()
+        self._awaits_turn = False
+        self._clock_checked_at = -math.inf
+        self._matched = -1, -math.inf, dict[bytes, Offer]()  # at a round, and until when
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
         self._answered = self._checkout.position.commit  # roll calls up to here
 
@@ -114,8 +128,14 @@ class Runner:
 
         self._control.listeners.append(wake)
         try:
-            with self._checkout.watching():
+            with self._checkout.watching(Interest.IDLE), ExitStack() as attention:
+                is_attentive = False
                 while (wake_at := self._step(until_idle)) is not None:
+                    if self._awaits_turn and not is_attentive:  # time without news does not count towards a turn
+                        attention.enter_context(self._checkout.watching(Interest.SYSTEM))
+                    elif not self._awaits_turn:
+                        attention.close()
+                    is_attentive = self._awaits_turn
                     await changed.wait(min(wake_at - self._env.now(), _LONGEST_NAP_S))
         finally:
             self._control.listeners.remove(wake)
@@ -140,17 +160,18 @@ class Runner:
         with self._checkout.noting_damage():
             timing = self._catch_up()
             self._heed_orders()
-        if self._control.is_draining:
+        if self._is_leaving:
             if self._tasks.keys().isdisjoint(self._slots):
                 return None
-            self._start(b"leaving", self._leave_line_once)
+            if timing and any(slot in self._board.slots for slot in self._slots):  # jobs must not wait for those
+                self._start(_LEAVING, self._leave_line)
             return math.inf
         if timing is None:
             return math.inf
         chores = list(self._chores.upcoming(timing.now))
-        is_busy = self._board.has_work or any(chore.due_at <= timing.now for chore in chores)
-        if until_idle and not is_busy and self._tasks.keys() <= {_JOINING, _POLLING, _LOOKING}:
+        if until_idle and all(chore.due_at > timing.now for chore in chores) and self._is_idle():
             return None
+        self._awaits_turn = self._board.due_count > 0 or any(chore.due_at <= timing.now for chore in chores)
         in_line, absent = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
@@ -171,6 +192,7 @@ class Runner:
                 self._start(_POLLING, self._checkout.sync)
             else:
                 wake_at = min(wake_at, poll_at)
+        wake_at = min(wake_at, self._prepare_for_slots(chores[0], timing))
         for chore in chores:
             at = chore.due_at if chore.due_at > timing.now else self._turn_at(chore, timing)
             if at > timing.now:
@@ -178,6 +200,34 @@ class Runner:
             elif self._has_come(at, timing):
                 self._start(chore.do, chore.do)
         return wake_at
+
+    def _prepare_for_slots(self, slots: JobChore, timing: ClaimTiming) -> float:
+        """Whoever is to submit the next slots checks the clock just before. Returns when to ask again."""
+        if timing.now < (at := max(slots.due_at - _CLOCK_LEAD_S, self._clock_checked_at + _CLOCK_KEPT_S)):
+            return at
+        if (
+            slots.due_at > timing.now
+            and self._turn_at(slots, timing) == -math.inf
+            and self._checkout.health.slowdown == 1
+        ):
+            self._clock_checked_at = timing.now
+            self._start(_TIMING, check_clock, self._checkout)
+        return math.inf
+
+    @property
+    def _is_leaving(self) -> bool:
+        return self._control.is_draining or self._claims_left <= 0
+
+    def _is_idle(self) -> bool:
+        """A job of its queues that runs elsewhere may come back, or release others."""
+        if self._board.has_work or self._tasks.keys() - {_JOINING, _POLLING, _LOOKING, _TIMING}:
+            return False
+        with self._checkout.noting_damage():
+            view = self._checkout.view()
+            running = (ledger.load(view, key.removeprefix(keys.RUNNING).decode()) for key in self._board.running)
+            queues = (job.stored.queue or routes.queue_of(view, job.stored.name) for job in running if job)
+            return not any(queue in self._board.capabilities.queues for queue in queues)
+        return False
 
     def _heed_orders(self) -> None:
         if not (orders := self._board.holds.orders):
@@ -187,7 +237,7 @@ class Runner:
             self._reporter.warn("This runner was told to drain, so it takes no more jobs.")
             control.drain()
         if (call := orders.get(keys.ROLL_CALL)) and call[1] > self._answered and _ANSWERING not in self._tasks:
-            about = roll_call.Answer(name, self._board.capabilities.hash, len(self._slots), control.is_draining)
+            about = roll_call.Answer(name, self._board.capabilities.hash, len(self._slots), self._is_leaving)
             self._answered = call[1]
             self._start(_ANSWERING, roll_call.answer, self._checkout, call, about)
 
@@ -195,27 +245,36 @@ class Runner:
         """Claim the job, and run it and each whose claim a completion carries."""
         attempt = await self._prepare(offer)
         await attempt.claim()
-        await attempt.see_through(self._prepare_next)
-        while attempt.successor:
-            attempt = attempt.successor
+        while True:
+            self._claims_left -= 1
             await attempt.see_through(self._prepare_next)
+            if attempt.successor is None:
+                return
+            attempt = attempt.successor
 
     async def _prepare_next(self, slot: bytes, completion: Request) -> LiveAttempt:
-        timing = self._catch_up()
         if slot in completion.writes.keys:
+            self._catch_up()
             return await self._prepare_released(slot, completion)
-        found, _ = offers(self._board, set(filter(self._is_in_line, [slot])), timing, self._env.random.random())
-        if not (found and self._has_come(found[0].at, timing)):
+        if (offer := self._next_offers().get(slot)) is None:
             raise Conflict("No job is waiting for this slot.")
-        return await self._prepare(found[0])
+        return await self._prepare(offer)
+
+    def _next_offers(self) -> dict[bytes, Offer]:
+        """By slot. Slots end their jobs in crowds, and one walk down the line serves them all."""
+        round, until, found = self._matched
+        if round != self._checkout.position.round or self._env.now() >= until:
+            timing, in_line = self._catch_up(), set(filter(self._is_in_line, self._slots))
+            offered, _ = offers(self._board, in_line, timing, self._env.random.random())
+            found = {offer.slot: offer for offer in offered if self._has_come(offer.at, timing)}
+            self._matched = self._checkout.position.round, timing.now + _MATCH_KEPT_S, found
+        return found
 
     async def _prepare_released(self, slot: bytes, completion: Request) -> LiveAttempt:
         """The next step of a pipeline, which spares it a poll and a commit. It must not overtake a job that is due."""
         board = self._board
         for key, entry in () if board.due_count else holds.released_by(completion):
-            lane, name = entry.stored.lane, entry.stored.name
-            is_open = board.capabilities.can_do(lane) and board.capabilities.queue_of(lane) not in board.holds.paused
-            if is_open and await self._readiness.allows(name):
+            if board.is_open(entry.stored.lane) and await self._can_start(name := entry.stored.name):
                 waiting = replace(entry, version=version_of(self._checkout.view(), keys.job_key(entry.id)))
                 leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
                 return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
@@ -224,22 +283,42 @@ class Runner:
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())
         waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
-        if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
+        if not (waiting and waiting[1] == offer.version and entry and await self._can_start(entry.stored.name)):
             raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
-        expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id, entry.stored.name), None)
+        expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id), None)
         return self._begin(offer, entry, expect, may_stay)
 
+    async def _can_start(self, name: str) -> bool:
+        is_allowed = await self._readiness.allows(name)
+        if self._readiness.is_outdated:
+            self._claims_left = 0
+        return is_allowed
+
     def _begin(self, offer: Offer, entry: JobEntry, leave: list[Expectation] | None, may_stay: bool) -> LiveAttempt:
-        """`leave` is what the claim expects of the job's limit, or None if it lacks a permit."""
+        """`leave` is what the claim expects of the job's gates, or None if one of them is shut."""
         id, name, definition = entry.id, entry.stored.name, self._parts.definitions[entry.stored.name]
-        if leave is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in leave):
-            self._start(_LIMITING, limits.restore, self._checkout, name, definition)
-            raise Conflict(f"The job {id!r} has no permit yet.")
-        expect = [*leave, (keys.pause_key(self._board.capabilities.queue_of(entry.stored.lane)), 0)]
+        if self._claims_left <= sum(attempt.phase is Phase.CLAIMING for attempt in self._attempts):
+            raise Conflict("This runner may claim no more jobs.")
+        route = self._board.marks.get(routes.route_key(name))
+        queue = entry.stored.queue or routes.decode(route)
+        if not queue or leave is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in leave):
+            self._start(_MENDING, self._mend, name)
+            raise Conflict(f"The job {id!r} has no queue or no permit yet.")
+        if queue not in self._board.capabilities.queues:
+            raise Conflict(f"The job {id!r} has moved to another queue.")
+        expect = [*leave, (keys.pause_key(queue), 0), (routes.route_key(name), route[1] if route else 0)]
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
         self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay, expect))
         return attempt
+
+    async def _mend(self, name: str) -> None:
+        """A recovery can lose the name's limit or queue. A limit that the store does have is not tightened again."""
+        definition = self._parts.definitions[name]
+        if await self._checkout.read(lambda view: view.get(keys.limit_key(name)), 0):
+            definition = replace(definition, limit=None, limit_by=None)
+        await steering.introduce(self._checkout, {name: definition}, self._board.capabilities.queues)
+        await limits.enforce(self._checkout, name)
 
     def _free_slots(self) -> tuple[set[bytes], list[bytes]]:
         """Those that stand in line, and the others."""
@@ -255,17 +334,27 @@ class Runner:
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
         health, status = checkout.health, checkout.status()
-        if self._board.capabilities is not self._readiness.capabilities:
-            self._board.change_capabilities(self._readiness.capabilities)
         self._board.passed_over = {attempt.id for attempt in self._attempts if attempt.is_unleased}
         self._board.catch_up(checkout, now)
+        self._follow_routes()
+        while self._board.capabilities is not self._readiness.capabilities:
+            self._board.change_capabilities(self._readiness.capabilities)
+            self._board.catch_up(checkout, now)
+            self._follow_routes()
         self._board.release_due(checkout.client.clock.earliest(), now)
-        poll_s, crowd = (health.header.poll_s, health.header.combining.crowd) if health.header else (1.0, 0)
-        patience_s = (max(poll_s, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
+        crowd = health.header.combining.crowd if health.header else 0
+        patience_s = (max(1, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
             self._in_touch_since = now
         self._confirmed_at = max(health.confirmed_at, (status and status.confirmed_at) or -math.inf)
         return ClaimTiming(now, patience_s, self._in_touch_since)
+
+    def _follow_routes(self) -> None:
+        if self._board.marks_changed and (stored := list(map(self._board.marks.get, self._route_keys))) != self._routes:
+            self._routes, defined = stored, zip(self._parts.definitions.items(), stored, strict=True)
+            queues = {name: routes.decode(route) or job.queue for (name, job), route in defined}
+            if queues != self._readiness.capabilities.jobs:
+                self._readiness.follow_queues(queues)
 
     def _has_come(self, turn_at: float, timing: ClaimTiming) -> bool:
         """Only a head read after the turn came shows that those ahead let it pass."""
@@ -307,12 +396,9 @@ class Runner:
         self._joining = absent
         with suppress(Conflict):
             await self._checkout.commit(Request(ledger.writes_of(changes), expect=expect, message="runner is free"))
+        if not self._checkout.fresh_view(None):  # a copy that is behind that commit would show them absent still
+            await self._checkout.sync()
         self._joining = []
-
-    async def _leave_line_once(self) -> None:
-        """While it drains, jobs must not wait for its free slots."""
-        await self._leave_line()
-        await asyncio.Future()
 
     async def _leave_line(self) -> None:
         slots = await self._checkout.read(lambda view: [slot for slot in self._slots if view.get(slot)], None)

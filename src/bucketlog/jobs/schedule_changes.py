@@ -9,9 +9,10 @@ from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs import cron, ledger, schedules, submit
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.marks import SubmittedThrough
 from bucketlog.jobs.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
 from bucketlog.leases.fences import ambient_fences
-from bucketlog.protocol.documents import decode_value, require_commit_size
+from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
 
 Action = Literal["added", "changed", "removed", "paused", "resumed", "unchanged", "kept"]
@@ -39,11 +40,18 @@ class ScheduleChange(Struct, frozen=True):
     after: Schedule | None
 
 
-class _Step(Struct, frozen=True):
+class Step(Struct, frozen=True):
     entry: ScheduleEntry
     action: Action
     before: Standing | None
     after: Standing | None
+
+    def saving(self) -> Request:
+        return self.entry.saving(self.after) if self.after and self.after is not self.before else Request()
+
+    def shown(self) -> ScheduleChange:
+        name = self.entry.name
+        return ScheduleChange(name, self.action, _show(name, self.before), _show(name, self.after))
 
 
 class Planner:
@@ -58,7 +66,7 @@ class Planner:
         entries = (schedules.load(self._view, name) for name in schedules.stored_names(self._view))
         return [shown for entry in entries if (shown := _show(entry.name, self._as_stored(entry)))]
 
-    def applying(self, jobs: Mapping[str, JobDefinition], names: Sequence[str] | None, prune: bool) -> list[_Step]:
+    def applying(self, jobs: Mapping[str, JobDefinition], names: Sequence[str] | None, prune: bool) -> list[Step]:
         steps = []
         for name in sorted({*jobs, *schedules.stored_names(self._view)} if names is None else set(names)):
             entry = schedules.load(self._view, name)
@@ -68,30 +76,30 @@ class Planner:
                 steps.append(self._setting(entry, terms))
             elif (before := self._standing(entry)) and before.record.state != "removed":
                 if name in jobs or prune or names is not None:
-                    steps.append(_Step(entry, "removed", before, before.stopped("removed")))
+                    steps.append(Step(entry, "removed", before, before.stopped("removed")))
                 else:
-                    steps.append(_Step(entry, "kept", before, before))
+                    steps.append(Step(entry, "kept", before, before))
         return steps
 
-    def switching(self, name: str, state: Literal["active", "paused"]) -> list[_Step]:
+    def switching(self, name: str, state: Literal["active", "paused"]) -> list[Step]:
         entry = schedules.load(self._view, name)
         if (before := self._standing(entry)) is None or before.record.state == "removed":
             return []
         if before.record.state == state:
-            return [_Step(entry, "unchanged", before, before)]
+            return [Step(entry, "unchanged", before, before)]
         if state == "paused":
-            return [_Step(entry, "paused", before, before.stopped("paused"))]
-        return [_Step(entry, "resumed", before, schedules.started(before.record.terms, self._now, before.last_run()))]
+            return [Step(entry, "paused", before, before.stopped("paused"))]
+        return [Step(entry, "resumed", before, schedules.started(before.record.terms, self._now, before.last_run()))]
 
-    def _setting(self, entry: ScheduleEntry, terms: ScheduleTerms) -> _Step:
+    def _setting(self, entry: ScheduleEntry, terms: ScheduleTerms) -> Step:
         if (before := self._standing(entry)) is None:
             first = entry.standing(self._view, ScheduleRecord(terms), self._now, self._latest)
-            return _Step(entry, "added", None, first)
+            return Step(entry, "added", None, first)
         if before.record.state == "removed":
-            return _Step(entry, "added", before, before.changed(terms, self._now))
+            return Step(entry, "added", before, before.changed(terms, self._now))
         if terms.is_same(before.record.terms):
-            return _Step(entry, "unchanged", before, before)
-        return _Step(entry, "changed", before, before.changed(terms, self._now))
+            return Step(entry, "unchanged", before, before)
+        return Step(entry, "changed", before, before.changed(terms, self._now))
 
     def _standing(self, entry: ScheduleEntry) -> Standing | None:
         if entry.record is None:
@@ -103,39 +111,32 @@ class Planner:
         return entry.standing(self._view, entry.record, self._now, self._latest)
 
     def _as_stored(self, entry: ScheduleEntry) -> Standing | None:
-        """It needs neither the time nor the zone, unless 0.1.0 has just moved the mark."""
-        if entry.record and isinstance(entry.mark, cron.Mark):
+        """It needs neither the time nor the zone, unless the mark is still the first release's."""
+        if entry.record and not isinstance(entry.mark, SubmittedThrough):
             return Standing(entry.record, entry.mark)
         return self._standing(entry)
 
 
 async def change(
-    checkout: Checkout, plan: Callable[[Planner], list[_Step]], message: str, dry_run: bool
+    checkout: Checkout, plan: Callable[[Planner], list[Step]], message: str, dry_run: bool
 ) -> list[ScheduleChange]:
     """All in one commit, planned again if a slot is submitted first."""
     await submit.learn_time(checkout)
-    steps: list[_Step] = []
+    steps: list[Step] = []
 
     def saving(view: LocalView) -> Request | None:
         steps[:] = plan(Planner(checkout, view))
-        savings = [step.entry.saving(step.after) for step in steps if step.after and step.after is not step.before]
-        request = ledger.joined(Request(message=message), *savings)
-        require_commit_size(len(request.writes.keys), request.writes.size())
-        return request if savings and not dry_run else None
+        request = ledger.in_one_commit((step.saving() for step in steps), message)
+        return None if dry_run else request
 
     await checkout.update(saving, ambient_fences(checkout))
-    return [_report(step) for step in steps]
-
-
-def _report(step: _Step) -> ScheduleChange:
-    name = step.entry.name
-    return ScheduleChange(name, step.action, _show(name, step.before), _show(name, step.after))
+    return [step.shown() for step in steps]
 
 
 def _show(name: str, standing: Standing | None) -> Schedule | None:
     if standing is None or (state := standing.record.state) == "removed":
         return None
-    terms, next_at = standing.record.terms, None if standing.mark == cron.STOPPED else standing.mark.slot
+    terms, next_at = standing.record.terms, standing.mark.slot if standing.mark else None
     return Schedule(
         name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at, terms.overlap
     )

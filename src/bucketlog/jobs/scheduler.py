@@ -13,18 +13,18 @@ from bucketlog.errors import InvalidInput
 from bucketlog.jobs import cron, ledger, schedules, submit
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.cron import Mark
-from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.jobs.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
+from bucketlog.jobs.schedules import ScheduleEntry, ScheduleTerms, Standing
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 
 _BATCH_JOBS: Final = 2000
 _BATCH_BYTES: Final = 8 << 20
 _CLOCK_CHECK_S: Final = 1.0
-_NAMES_IN_A_WARNING: Final = 5
 _AT_ONCE: Final = -math.inf
+_UNREAD: Final = b"", -1
 
 
 class _Followed(Struct, eq=False, gc=False):
@@ -37,22 +37,22 @@ class _Followed(Struct, eq=False, gc=False):
     def rhythm(self) -> object:
         """Names with equal rhythms and equal marks have the same `times`."""
         if (record := self.entry.record) is None:
-            return self.own is None
+            return None
         terms = record.terms
         return terms.schedule, terms.timezone, record.state, record.since, record.first, record.last
 
     def times(self, stored_mark: records.Entry | None) -> tuple[float, float]:
         """When it is due, by the bucket's clock, and its `Standing.moved_after`."""
         record, mark = self.entry.record, self.entry.marked(stored_mark).mark
-        if not (record.state == "active" and self.is_usable if record else self.own):
+        if record is None or mark is None or not self.is_usable:
             return math.inf, -math.inf
-        if record is None or not isinstance(mark, Mark):
+        if not isinstance(mark, Mark):
             return _AT_ONCE, -math.inf
         return mark.slot, Standing(record, mark).moved_after()
 
     def differs(self) -> bool:
         if (record := self.entry.record) is None or record.state == "removed":
-            return record is not None and self.own is not None
+            return self.own is not None
         return self.own is None or not self.own.is_same(record.terms)
 
 
@@ -73,11 +73,11 @@ class Scheduler:
         # Midnight moves every mark at once, so these are lists beside `_followed` that need few Python steps.
         self._record_keys = list(map(schedules.record_key, definitions))
         self._mark_keys = list(map(schedules.mark_key, definitions))
-        self._records: list[records.Entry | None] = [None] * len(definitions)
+        self._records: list[records.Entry | None] = [_UNREAD] * len(definitions)
         self._firsts = self._firsts_by_rhythm()
         self._marked: list[_Marked] = []
         self._times: dict[_Marked, tuple[float, float]] = {}
-        self._started_at = self._planned_at = checkout.env.now()
+        self._planned_at = checkout.env.now()
         self._due_at = math.inf
         self._due_marks: list[bytes] = []
         self._moved_after = -math.inf
@@ -103,18 +103,16 @@ class Scheduler:
 
     def _due_request(self, view: LocalView) -> Request:
         now, latest = self._clock.earliest(), self._clock.proven_bounds()[1]
-        started_at = now - (self._checkout.env.now() - self._started_at)
         jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
         for each, marked in zip(self._followed, self._marked, strict=True):
             entry, (due_at, moved_after) = each.entry.marked(marked[1]), self._times[marked]
-            record = entry.record or (ScheduleRecord(each.own) if each.own else None)
-            if record is None or not (due_at <= now or moved_after > latest):
+            if (record := entry.record) is None or not (due_at <= now or moved_after > latest):
                 continue
-            standing, terms = entry.standing(view, record, now if entry.mark else started_at, latest), record.terms
+            standing, terms = entry.standing(view, record, now, latest), record.terms
             slots: list[int] = []
-            if standing.mark.slot <= now:
+            if standing.mark and standing.mark.slot <= now:
                 slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(now))
                 standing = Standing(standing.record, mark)
             if slots and terms.overlap == "skip":
@@ -126,7 +124,7 @@ class Scheduler:
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:
                 break
-        return ledger.joined(Request(message="submit scheduled jobs"), *requests, submit.adding(view, jobs))
+        return ledger.joined(Request(message="submit scheduled jobs"), *requests, submit.adding(view, jobs, latest))
 
     def _plan(self, now: float) -> None:
         if (stored := list(map(self._board.marks.get, self._record_keys))) != self._records:
@@ -154,7 +152,7 @@ class Scheduler:
                     differing.append(each.entry.name)
         self._records, self._firsts, self._times = stored, self._firsts_by_rhythm(), {}
         if differing:
-            self._warn_of(differing)
+            self._reporter.warn(difference_warning("schedule", differing))
 
     def _firsts_by_rhythm(self) -> list[_Followed]:
         firsts: dict[object, _Followed] = {}
@@ -168,12 +166,3 @@ class Scheduler:
             self._reporter.warn(f"This runner leaves the schedule of {entry.name!r} to others: {error}")
             return False
         return True
-
-    def _warn_of(self, names: list[str]) -> None:
-        shown, more = ", ".join(map(repr, names[:_NAMES_IN_A_WARNING])), len(names) - _NAMES_IN_A_WARNING
-        if more > 0:
-            shown += f" and {more:,} more"
-        self._reporter.warn(
-            f"This runner's schedule for {shown} differs from the store's, so it follows the store's. "
-            "`bucketlog schedule apply --dry-run` shows how, and `bucketlog schedule apply` changes the store's."
-        )

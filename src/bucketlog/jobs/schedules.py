@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import LocalView
-from bucketlog.jobs import cron, keys, ledger, submit
-from bucketlog.jobs.cron import Mark, OldMark
+from bucketlog.jobs import cron, keys, ledger, marks, submit
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.marks import SubmittedThrough
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
@@ -53,7 +54,7 @@ class ScheduleTerms(Struct, frozen=True, omit_defaults=True):
 
 
 class ScheduleRecord(Struct, frozen=True, omit_defaults=True):
-    """A removed one stays, so that a runner with an old file cannot bring it back."""
+    """A removed one stays, so that bringing it back does not repeat its last slot."""
 
     terms: ScheduleTerms
     state: ScheduleState = "active"
@@ -66,10 +67,10 @@ class Standing(Struct, frozen=True):
     """A schedule and how far it has got."""
 
     record: ScheduleRecord
-    mark: Mark
+    mark: Mark | None  # None while no slot is to come
 
     def last_run(self) -> Mark | None:
-        if not self._has_moved():
+        if self.mark is None or not self._has_moved():
             return self.record.last
         return cron.before(self.record.terms.schedule, self.record.terms.timezone, self.mark)
 
@@ -80,7 +81,7 @@ class Standing(Struct, frozen=True):
         return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
 
     def stopped(self, state: ScheduleState) -> "Standing":
-        return Standing(replace(self.record, state=state, last=self.last_run()), cron.STOPPED)
+        return Standing(replace(self.record, state=state, last=self.last_run()), None)
 
     def changed(self, terms: ScheduleTerms, now: float) -> "Standing":
         if self.record.state == "paused" or (self.record.state == "active" and terms.has_times_of(self.record.terms)):
@@ -88,7 +89,7 @@ class Standing(Struct, frozen=True):
         return started(terms, now, self.last_run())
 
     def _has_moved(self) -> bool:
-        return self.record.first < self.mark.slot < cron.STOPPED.slot
+        return self.mark is not None and self.record.first < self.mark.slot
 
 
 def started(terms: ScheduleTerms, now: float, last: Mark | None = None) -> Standing:
@@ -96,15 +97,15 @@ def started(terms: ScheduleTerms, now: float, last: Mark | None = None) -> Stand
     if last and last.slot > now + _LARGEST_ZONE_ERROR_S:
         last = None  # a wrong clock submitted it
     mark = cron.first_after(terms.schedule, terms.timezone, now, last)
-    return Standing(ScheduleRecord(terms, since=int(now), first=mark.slot, last=last), mark)
+    return Standing(ScheduleRecord(terms, since=int(now), first=mark.slot if mark else 0, last=last), mark)
 
 
 class ScheduleEntry(Struct, frozen=True):
-    """One name at one position. A store that 0.1.0 has used may have a mark with no record."""
+    """One name at one position. The first release left marks with no record."""
 
     name: str
     record: ScheduleRecord | None = None
-    mark: Mark | OldMark | None = None
+    mark: Mark | SubmittedThrough | None = None
     mark_version: int = 0  # every change writes the mark, so this stands for both
 
     @classmethod
@@ -112,35 +113,35 @@ class ScheduleEntry(Struct, frozen=True):
         return cls(name, ledger.decode(record[0], ScheduleRecord) if record else None).marked(mark)
 
     def marked(self, mark: records.Entry | None) -> "ScheduleEntry":
-        return ScheduleEntry(self.name, self.record, cron.decode(mark[0]) if mark else None, mark[1] if mark else 0)
+        return ScheduleEntry(self.name, self.record, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
     def standing(self, view: LocalView, record: ScheduleRecord, now: float, latest: float) -> Standing:
-        """Where `record` stands, once a mark from 0.1.0 or from a wrong clock is put right.
+        """Where `record` stands, once a mark from the first release or from a wrong clock is put right.
 
         `latest` is the latest that it can be, by any clock that is not disproved.
         """
-        if self.mark is None:
+        if isinstance(self.mark, SubmittedThrough):
+            standing = self._after_old_mark(view, record, self.mark.time, now)
+        elif self.record is None:
             return started(record.terms, now)
-        if isinstance(self.mark, OldMark):
-            standing = self._after_old_mark(view, record, self.mark, now)
         else:
             standing = Standing(record, self.mark)
         return started(record.terms, now) if record.state == "active" and standing.moved_after() > latest else standing
 
     def saving(self, standing: Standing) -> Request:
-        changes: dict[bytes, bytes | None] = {mark_key(self.name): standing.mark.encode()}
+        changes: dict[bytes, bytes | None] = {mark_key(self.name): ledger.encode(standing.mark)}
         if standing.record is not self.record:
             changes[record_key(self.name)] = ledger.encode(standing.record)
         return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
 
-    def _after_old_mark(self, view: LocalView, record: ScheduleRecord, mark: OldMark, now: float) -> Standing:
+    def _after_old_mark(self, view: LocalView, record: ScheduleRecord, through: int, now: float) -> Standing:
         terms = record.terms
-        slot = _newest_slot(view, self.name, mark.through)
+        slot = _newest_slot(view, self.name, through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
             # It came from another file, which is as a change; or from other zone data, and stood for a slot near it.
             near = cron.mark_at(terms.timezone, slot + _USUAL_ZONE_ERROR_S * terms.depends_on_zone_data)
             return started(terms, now, near)
-        following = cron.next_slot(terms.schedule, terms.timezone, mark.through)
+        following = cron.next_slot(terms.schedule, terms.timezone, through)
         return Standing(record, cron.mark_at(terms.timezone, following))
 
 
@@ -158,6 +159,13 @@ def load(view: LocalView, name: str) -> ScheduleEntry:
 
 def stored_names(view: LocalView) -> Iterator[str]:
     return (key.removeprefix(_RECORDS).decode() for key, _, _ in view.scan(_RECORDS, records.prefix_end(_RECORDS)))
+
+
+def unapplied_names(view: LocalView) -> list[str]:
+    """Those that the first release ran from its files, and that wait for `apply`."""
+    rows = view.scan(mark_key(" "), records.prefix_end(keys.MARK))  # past the keys that hold no name's mark
+    names = (key.removeprefix(keys.MARK).decode() for key, _, _ in rows)
+    return [name for name in names if not view.get(record_key(name))]
 
 
 def is_unfinished(view: LocalView, name: str, through: int) -> bool:

@@ -64,9 +64,9 @@ def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, A
     return id
 
 
-def adding(view: LocalView, jobs: NewJobs) -> Request:
-    """The writes and preconditions that add those which are not in the ledger."""
-    edit = HoldsEdit(view, max((job.submitted_at for job in jobs.values()), default=0))
+def adding(view: LocalView, jobs: NewJobs, latest: float) -> Request:
+    """The writes that add those which are not in the ledger. One that is skipped at once is kept from `latest`."""
+    edit = HoldsEdit(view, latest)
     add_to(edit, view, jobs)
     request = edit.request()
     require_commit_size(request.key_count() - len(request.expect), request.writes.size())
@@ -84,6 +84,8 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 f"The job {id!r} exists with another name, other arguments or other dependencies, "
                 "so nothing was written. Use a new id."
             )
+        elif existing.stored.state != "pending":
+            edit.find(id)  # so that the commit is planned again if it is pruned first
     needs = {id: jobs[id].after for id in sequences if jobs[id].after}
     try:
         in_order = list(TopologicalSorter(needs).static_order())
@@ -100,17 +102,23 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
         edit.add(id, jobs[id], sequences[id])
 
 
-def have_dependencies(jobs: NewJobs) -> bool:
-    """Then only a current view can say that one is unknown."""
-    return any(job.after for job in jobs.values())
+async def view_for(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> LocalView:
+    """Only a current view can say that a dependency is unknown, or that an id is still taken."""
+
+    def unless_in_doubt(view: LocalView) -> LocalView | None:
+        is_in_doubt = max_staleness_s != 0 and any(job.after or view.get(keys.job_key(id)) for id, job in jobs.items())
+        return None if is_in_doubt else view
+
+    return await checkout.read(unless_in_doubt, max_staleness_s) or await checkout.read(lambda view: view, 0)
 
 
 async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> Request:
     """As `adding`, with their times by the bucket's clock even if they were prepared before its first reply."""
-    request = await checkout.read(lambda view: adding(view, jobs), 0 if have_dependencies(jobs) else max_staleness_s)
-    if not request.expect or not await redate(checkout, jobs):
+    await view_for(checkout, jobs, max_staleness_s)
+    request = await _read_addition(checkout, jobs)
+    if not request.writes.keys or not await redate(checkout, jobs):
         return request
-    return await checkout.read(lambda view: adding(view, jobs), None)
+    return await _read_addition(checkout, jobs)
 
 
 async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
@@ -130,11 +138,11 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
 
 async def learn_time(checkout: Checkout) -> None:
     """Return once something bears the bucket's date out: this machine, a second reply and the log, or time."""
-    clock, give_up_at = checkout.client.clock, checkout.env.now() + SETTLE_S + checkout.timeout_s
+    clock, left_s = checkout.client.clock, checkout.env.patience(SETTLE_S + checkout.timeout_s)
     if not clock.has_heard:
         await checkout.sync()
     while (doubt_s := clock.latest() - clock.earliest()) > MARGIN_S:
-        if checkout.env.now() > give_up_at:
+        if not left_s():
             raise Unavailable("The bucket's dates keep changing, so nothing was written. Run `bucketlog doctor`.")
         times = [time for time, _ in dated_rounds(await checkout.head())]
         # The newest alone will not do, since a short spell of wrong dates may have gone into it.
@@ -152,8 +160,8 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
         try:
             return await save(ledger.joined(request, addition))
         except Conflict as conflict:
-            tried, addition = addition, await checkout.read(lambda view: adding(view, jobs), None)
-            if addition.expect == tried.expect and not is_contention(conflict):
+            tried, addition = addition, await _read_addition(checkout, jobs)
+            if addition.expect == tried.expect and not is_contention(conflict, request):
                 raise
 
 
@@ -165,6 +173,10 @@ def encode_args(args: object) -> msgspec.Raw:
             "Put them in a record, and pass its key."
         )
     return msgspec.Raw(encoded)
+
+
+async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:
+    return await checkout.read(lambda view: adding(view, jobs, checkout.client.clock.latest()), None)
 
 
 def _new_job(submission: Any, now: float) -> JobRecord:
@@ -201,8 +213,6 @@ def _dependencies(after: Any) -> list[str]:
 
 
 def _is_same(one: JobRecord, other: JobRecord) -> bool:
-    """0.1.0 drops the dependencies from a record that it rewrites."""
     is_same_args = one.args == other.args or decode_value(one.args) == decode_value(other.args)
-    may_have_lost_them = not one.after and (bool(one.attempts) or one.state != "pending")
     is_same_wait = set(one.after) == set(other.after) and (one.when == other.when or not one.after)
-    return one.name == other.name and is_same_args and (is_same_wait or may_have_lost_them)
+    return one.name == other.name and is_same_args and is_same_wait

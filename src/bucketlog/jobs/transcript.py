@@ -1,4 +1,4 @@
-"""The whole output of an attempt that shares it: numbered chunks in the bucket, written while it runs."""
+"""What an attempt prints, masked. If it is shared, it goes to the bucket in numbered chunks while the job runs."""
 
 import asyncio
 import codecs
@@ -7,17 +7,18 @@ import threading
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from copy import copy
 from typing import Final
 
 from msgspec import Struct, field
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput, Unavailable
+from bucketlog.history.outputs import CHUNK_BYTES, unwrap_chunk, wrap_chunk
 from bucketlog.jobs import output
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.masking import Masker, secrets_in
+from bucketlog.jobs.masking import Secrets
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Job, Outcome, Output
-from bucketlog.jobs.output import CHUNK_BYTES
 
 FIRST_BYTES: Final = 16 << 20  # past these, only the last chunk's worth is kept
 _PAUSES_S: Final = 2.0, 30.0  # between uploads: each costs a PUT, so they slow down as the job goes on
@@ -29,10 +30,11 @@ _CUT_SHORT: Final = "\n[any further output did not reach the bucket]\n"
 class Transcript:
     """Masks, bounds and uploads what one attempt prints. A slow bucket never holds the job up."""
 
-    def __init__(self, checkout: Checkout, definition: JobDefinition, id: str, generation: int) -> None:
-        self._checkout, self._id, self._generation = checkout, id, generation
-        self._secrets = secrets_in(os.environ, definition.secrets)
-        self._masker = Masker(self._secrets)
+    def __init__(self, checkout: Checkout, definition: JobDefinition, id: str) -> None:
+        self._checkout, self._id = checkout, id
+        self._is_shared = definition.share_output
+        self.secrets = Secrets(os.environ, definition.secrets)
+        self._masker = self.secrets.masker()
         self._lock = threading.Lock()
         self._size = 0
         self._tail = b""
@@ -42,44 +44,51 @@ class Transcript:
         self._chunks = 0
         self._is_closed = False
 
-    def write(self, data: bytes, *, is_last: bool = False) -> None:
-        """Safe from any thread."""
+    @property
+    def tail(self) -> bytes:
+        """The end of the output so far."""
         with self._lock:
-            if self._is_closed:
-                return
+            return (self._tail + copy(self._masker).feed(b"", is_last=True))[-OUTPUT_BYTES:]
+
+    def write(self, data: bytes, *, is_last: bool = False) -> bytes:
+        """Gives the next part of the masked output. Safe from any thread."""
+        with self._lock:
             data, room = self._masker.feed(data, is_last=is_last), max(FIRST_BYTES - self._size, 0)
+            if self._is_closed:
+                return data
             self._size, self._tail = self._size + len(data), (self._tail + data)[-OUTPUT_BYTES:]
-            self._unsent += data[:room]
-            self._overflow += data[room:]
-            del self._overflow[:-CHUNK_BYTES]
+            if self._is_shared:
+                self._unsent += data[:room]
+                self._overflow += data[room:]
+                del self._overflow[:-CHUNK_BYTES]
             if is_last:
                 left_out = self._size - FIRST_BYTES - len(self._overflow)
                 self._unsent += f"\n[{left_out:,} bytes are left out here]\n".encode() * (left_out > 0) + self._overflow
                 self._is_closed = True
+            return data
 
-    async def keep_uploading(self) -> None:
+    async def keep_uploading(self, generation: int) -> None:
         began_at, (shortest_s, longest_s) = self._checkout.env.now(), _PAUSES_S
         while True:
             await asyncio.sleep(min(max(shortest_s, (self._checkout.env.now() - began_at) * _PAUSE_SHARE), longest_s))
             with suppress(Unavailable):
-                await self._upload()
+                await self._upload(generation)
 
-    async def finish(self, exception: str) -> None:
+    async def finish(self, generation: int, exception: str) -> None:
         """Upload the rest, and then the end, which says how many chunks there are. It may be called again."""
         self.write(b"", is_last=True)
         if self._chunks or self._sending or self._size > OUTPUT_BYTES:  # otherwise the end holds all of it
-            await self._upload()
-        masked = Masker(self._secrets).feed(exception.encode(errors="replace"), is_last=True)[:OUTPUT_BYTES]
-        tail = output.Tail(self._id, self._tail.decode(errors="replace"), masked.decode(errors="ignore"), self._chunks)
-        await output.share(self._checkout, self._generation, tail)
+            await self._upload(generation)
+        tail = output.Tail(self._id, self._tail.decode(errors="replace"), exception, self._chunks)
+        await output.share(self._checkout, generation, tail)
 
-    async def _upload(self) -> None:
+    async def _upload(self, generation: int) -> None:
         while self._sending or self._unsent:
             if not self._sending:
                 with self._lock:
                     self._sending, self._unsent[:CHUNK_BYTES] = bytes(self._unsent[:CHUNK_BYTES]), b""
-            key = output.chunk_key(self._id, self._generation, self._chunks)
-            await self._checkout.client.create(key, output.wrap_chunk(self._sending))
+            key = output.chunk_key(self._id, generation, self._chunks)
+            await output.upload(self._checkout, key, wrap_chunk(self._sending))
             self._sending, self._chunks = b"", self._chunks + 1
             if len(self._unsent) < CHUNK_BYTES and not self._is_closed:
                 return
@@ -120,7 +129,7 @@ class OutputReader:
             place.count, place.ending = await self._extent(id, attempt, place.chunks)
         if place.chunks < place.count:
             key = output.chunk_key(id, attempt.generation, place.chunks)
-            chunk = await self._checkout.client.read(key, output.unwrap_chunk)
+            chunk = await self._checkout.client.read(key, unwrap_chunk)
             place.chunks += 1
             return place.decoder.decode(chunk)
         if attempt.outcome == "running":
@@ -134,7 +143,8 @@ class OutputReader:
         if attempt.is_output_shared:
             tail = await output.read_shared(checkout, id, generation)
             return tail.chunks, "" if tail.chunks else tail.output
-        listed = {entry.key for entry in await checkout.client.listing(output.prefix_of(id, generation))}
+        listing = checkout.client.listing if attempt.outcome == "running" else checkout.client.whole_listing
+        listed = {entry.key for entry in await listing(output.prefix_of(id, generation))}
         while output.chunk_key(id, generation, count) in listed:
             count += 1
         kept = output.read_kept(checkout, id, generation)

@@ -2,13 +2,15 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
+from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.expiry import Liveness, Observations, examine, seems_abandoned
 from bucketlog.leases.fences import PlainFence
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
@@ -21,6 +23,8 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
 
 _GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat of a grant that is not open
+_REPRIEVE_S = 15.0  # for a job to come back for its lock, after an outage that this waiter has felt too
+_WRITE_TESTS = 4  # that must all fail, so that stray failures put off no takeover
 _LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
 _UNREADABLE_PATIENCE_S = 4.0  # for an unreadable heartbeat, once the wait is over
 _GIVING_BACK_S = 2.0
@@ -92,14 +96,15 @@ async def _give_back(checkout: Checkout, lease: HeldLease) -> None:
 def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
     env, last_round = checkout.env, checkout.position.round + _GRANT_WINDOW_ROUNDS
     token = env.random.randbytes(8).hex()
-    return Terms(token, last_round, ttl_s, env.author(), env.process_id(), round(checkout.client.time(), 3))
+    granted_at = round(checkout.client.time(), 3)
+    return Terms(token, last_round, ttl_s, env.author(), env.process_id(), granted_at, is_in_job=bool(current_clock()))
 
 
 async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence], lease: HeldLease) -> Decision:
-    give_up_at = checkout.env.now() + 2 * checkout.timeout_s
+    left_s = checkout.env.patience(2 * checkout.timeout_s)
 
     def is_worth_settling() -> bool:
-        return checkout.env.now() < give_up_at and not checkout.was_denied_writes
+        return left_s() > 0 and not checkout.was_denied_writes
 
     own = PlainFence(RECOVERY, 0, lease.check)  # not sent past its own deadline, nor accepted soon after `recover`
     try:
@@ -148,35 +153,50 @@ class _Contender:
         self._retry = Retry(self._env)
         self.line = Line(checkout, name)
         self._look_at = -math.inf  # when the heartbeat is next read
+        self._answered_at = math.inf  # when a try last found the lease held
+        self._spares_until = -math.inf  # a job's lock, after an outage
         self._has_met_holder = False
         self._is_unreadable = False
         self._holder: Grant | None = None  # as the last try found it
         self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
 
     async def acquire(self, wait_s: float) -> HeldLease:
-        give_up_at = self._env.now() + wait_s
+        left_s = self._env.wait(wait_s)
+        give_up_at = self._env.work_time() + wait_s  # for failing tries
+        unproven_s: Callable[[], float] | None = None  # since tries began to fail. Outside a job it is 0.
         while True:
-            for fence in self._fences:
-                fence.check()
-            is_last = self._env.now() >= give_up_at
+            is_last = not left_s()
+            generations = {fence: fence.generation for fence in self._fences}
             try:
+                for fence in self._fences:
+                    fence.check()
                 if lease := await self._try(must_look=is_last):
                     return lease
             except LeaseHeld as held:
                 self.line.note_held()
+                self._answered_at = self._env.now()
                 if is_last and not await self._is_worth_watching():
                     raise
                 if not self._has_met_holder:
                     logger.info("waiting: %s", held)
                 self._has_met_holder = True
-            except (Unavailable, OutcomeUnknown):
-                if not self._is_worth_retrying(give_up_at):
+            except LeaseLost:
+                if not any([await fence.goes_on_after(old) for fence, old in generations.items()]):
                     raise
-                await self._pause(give_up_at)
                 continue
-            if give_up_at - self._env.now() > _WORTH_A_TICKET_S:
+            except (Unavailable, OutcomeUnknown):
+                unproven_s = unproven_s or self._env.patience(0)
+                if not (self._is_worth_retrying(give_up_at) or unproven_s()):
+                    raise
+                await self._pause(left_s())
+                continue
+            unproven_s = None
+            if left_s() > _WORTH_A_TICKET_S:
                 await self.line.join()
-            await self._pause(give_up_at)
+            await self._pause(left_s())
+
+    def _left_out_s(self) -> float:
+        return self._env.now() - self._env.work_time()
 
     async def _is_worth_watching(self) -> bool:
         """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
@@ -195,11 +215,12 @@ class _Contender:
 
     def _is_worth_retrying(self, give_up_at: float) -> bool:
         if self._suspected and self._holder:  # one failed read must not waste the watch
-            give_up_at = max(give_up_at, self._observations.of(self._holder).since + self._holder.ttl_s)
+            watched_until = self._observations.of(self._holder).since + self._holder.ttl_s
+            give_up_at = max(give_up_at, watched_until - self._left_out_s())
         if self._is_unreadable:
-            return self._env.now() < give_up_at + min(_UNREADABLE_PATIENCE_S, self._checkout.timeout_s)
+            return self._env.work_time() < give_up_at + min(_UNREADABLE_PATIENCE_S, self._checkout.timeout_s)
         if give_up_at < math.inf:
-            return self._env.now() < give_up_at
+            return self._env.work_time() < give_up_at
         # A wait without end is for a holder. It rides out an outage, but not a bucket that never worked or says no.
         return self._has_met_holder and not self._checkout.client.was_denied
 
@@ -208,7 +229,8 @@ class _Contender:
         checkout = self._checkout
         while True:
             self._is_unreadable = False
-            view, grant, recovery = await checkout.read(self._read, 0)
+            is_urgent = must_look or len(self.line.ahead) < _ALERT_PLACES  # for the rest, a neighbour's poll will do
+            view, grant, recovery = await checkout.read(self._read, 0 if is_urgent else self._poll_s / 4)
             if grant != self._holder and len(self.line.ahead) < _ALERT_PLACES:
                 self._retry.reset()
             self._holder = grant
@@ -245,10 +267,16 @@ class _Contender:
 
     async def _require_revoked(self, view: LocalView, grant: Grant, must_look: bool) -> None:
         observations = self._observations
+        if grant.may_be_regained and (now := self._env.now()) - self._answered_at > self._poll_s + grant.ttl_s / 4:
+            self._spares_until = now + _REPRIEVE_S
         if must_look or self._env.now() >= self._look_at:
             observations.load()
-            finding = await examine(self._checkout, grant, observations)
+            is_spared = self._env.now() < self._spares_until
+            finding = await examine(self._checkout, grant, observations, spares=is_spared)
             observations.save(view)
+            is_in_doubt = finding is Liveness.UNKNOWN or (is_spared and finding is not Liveness.REVOKED)
+            if grant.may_be_regained and is_in_doubt and not await self._can_write():
+                self._spares_until = self._env.now() + _REPRIEVE_S
             if finding is Liveness.REVOKED:
                 return
             if finding is Liveness.UNKNOWN:
@@ -261,12 +289,20 @@ class _Contender:
             f"Wait for it, or try again: it can be taken {grant.ttl_s:g} s after its holder is seen to stop."
         )
 
+    async def _can_write(self) -> bool:
+        """A holder cannot come back while writes fail, and a waiter that only read would not know that they do."""
+        seats = SweeperElection(self._checkout)
+        for _ in range(_WRITE_TESTS):
+            if await seats.can_read() and await seats.can_write():
+                return True
+        return False
+
     @property
     def _poll_s(self) -> float:
-        return header.poll_s if (header := self._checkout.health.header) else 1.0
+        return max(1.0, self._checkout.health.pace_s)
 
-    async def _pause(self, give_up_at: float) -> None:
+    async def _pause(self, left_s: float) -> None:
         """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
         pause_s = self._retry.next_pause_s(first_s=0.1, longest_s=self._poll_s)
-        due_in_s = [at - self._env.now() for at in (self._look_at, give_up_at)]
+        due_in_s = self._look_at - self._env.now(), left_s
         await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

@@ -10,8 +10,7 @@ from msgspec import Struct
 
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.grants import TOO_LATE, lease_lost
-from bucketlog.leases.side_loop import call_on
-from bucketlog.tasks import Signal
+from bucketlog.tasks import Signal, call_on
 
 GRANT_CLOSED: Final = "the log shows its grant closed"
 LOG_GONE: Final = "the bucket no longer holds the log that granted it"

@@ -14,7 +14,7 @@ from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt
 from bucketlog.leases.grants import RECOVERY, Grant, open_grants
-from bucketlog.leases.heartbeat import Damaged, Departed, Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
 from bucketlog.leases.notes import leases_folder, write_note
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.names import HEARTBEATS, round_of
@@ -112,11 +112,11 @@ class Liveness(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-async def examine(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
+async def examine(checkout: Checkout, grant: Grant, observations: Observations, spares: bool = False) -> Liveness:
     """Read the heartbeat, and revoke it if it has stood still for the TTL."""
     observations.of(grant)
     finding, may_revoke = await _read(checkout, grant, observations)
-    if may_revoke and observations.time_left_s(grant) <= 0:
+    if may_revoke and not spares and observations.time_left_s(grant) <= 0:
         return await revoke(checkout, grant, observations)
     return finding
 
@@ -162,7 +162,7 @@ async def _read(checkout: Checkout, grant: Grant, observations: Observations) ->
             return await _revoked_at(place, checkout), False
         case Departed():
             return Liveness.UNKNOWN, False
-        case Renewed(etag):
+        case Renewed(etag) | Broken(etag):
             observations.note(grant, etag)
             return Liveness.HELD, True
         case Damaged(etag):

@@ -9,7 +9,7 @@ A parent's lease reaches its child through a variable and a deadline file.
 import asyncio
 import mmap
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
@@ -21,6 +21,7 @@ from msgspec import Struct
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
+from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
 from bucketlog.leases.notes import Stamp, is_abandoned, marker_of
 
@@ -35,6 +36,7 @@ class _Block:
     def __init__(self, checkout: Checkout, fence: Fence | None) -> None:
         self.scope = _scope(checkout)
         self.fence = fence
+        self.clock = current_clock()
         self.pid = os.getpid()
         self.ended_well: bytearray | mmap.mmap = bytearray(1)  # a fork turns it into shared memory
 
@@ -45,7 +47,7 @@ class _Block:
 
 class _Borrowed(BorrowedFence):
     def __init__(self, block: _Block, fence: Fence) -> None:
-        self.scope = block.scope
+        self.scope, self.clock = block.scope, block.clock
         self.key = fence.key
         self._fence: Fence | None = fence
         self._block: _Block | None = block  # until the first check
@@ -110,11 +112,23 @@ def own_fences(checkout: Checkout) -> list[Fence]:
     return [*inherited_fences(checkout), *fences]
 
 
+def entered_fences() -> list[Fence]:
+    """Of the blocks that this thread or task is in, on any store."""
+    return [block.fence for block in _entered.get() if block.fence]
+
+
 def ambient_fences(checkout: Checkout) -> list[Fence]:
     """For a user's write that names no lease."""
     scope = _scope(checkout)
     blocks = [] if _entered_blocks(checkout) else [b for b in _open.copy() if b.scope == scope and b.applies]
     return [*own_fences(checkout), *(_Borrowed(block, block.fence) for block in blocks if block.fence)]
+
+
+def borrowed_clock() -> JobClock | None:
+    """For a thread that may be any job's, as a pool's is, whichever store it calls."""
+    if not _open or current_clock() or any(block.fence is None for block in _entered.get()):
+        return None
+    return slowest(block.clock for block in _open.copy())
 
 
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
@@ -203,9 +217,9 @@ class InheritedFence:
         return stamp, has_time
 
 
-def parent_leases() -> list[ParentLease]:
+def parent_leases(environ: Mapping[str, str] = os.environ) -> list[ParentLease]:
     """Outermost first."""
-    if not (text := os.environ.get(FENCES_VARIABLE)):
+    if not (text := environ.get(FENCES_VARIABLE)):
         return []
     try:
         return msgspec.json.decode(text, type=list[ParentLease])
@@ -213,8 +227,8 @@ def parent_leases() -> list[ParentLease]:
         raise LeaseLost(f"{FENCES_VARIABLE} is damaged, so the lease it names counts as lost: {error}.") from error
 
 
-def inherited_fences(checkout: Checkout) -> list[InheritedFence]:
-    return [InheritedFence(parent, checkout.store_id, checkout.env) for parent in parent_leases()]
+def inherited_fences(checkout: Checkout, environ: Mapping[str, str] = os.environ) -> list[InheritedFence]:
+    return [InheritedFence(parent, checkout.store_id, checkout.env) for parent in parent_leases(environ)]
 
 
 def _before_fork() -> None:
@@ -229,6 +243,7 @@ def _in_forked_child() -> None:
     borrowing_writes.clear()
     for block in _open.copy():
         block.fence = block.fence and PlainFence(block.fence.key, block.fence.generation)
+        block.clock = None
         if block not in entered and any(other.scope == block.scope for other in entered):
             del _open[block]
 

@@ -23,6 +23,7 @@ JOB_LEASES: Final = "job/"
 MAINTENANCE: Final = "upkeep"
 
 TOO_LATE: Final = "no renewal was confirmed in time"
+BROKEN: Final = "it was broken, and `bucketlog log --system` shows by whom"
 
 RECOVERY: Final = SYSTEM + b"lease-recovery"  # while this record exists, nothing is granted
 _GRANTS: Final = SYSTEM + b"leases/"
@@ -32,7 +33,7 @@ class Recovering(Conflict):
     """No lease is granted so soon after `recover`."""
 
 
-class Terms(Struct, frozen=True, gc=False):
+class Terms(Struct, frozen=True, gc=False, omit_defaults=True):
     """The value of a grant's record."""
 
     token: str
@@ -41,6 +42,8 @@ class Terms(Struct, frozen=True, gc=False):
     holder: str
     pid: int
     granted_at: float  # by the bucket's clock, for people
+    broken_by: str | None = None
+    is_in_job: bool = False  # a job took it for itself
 
     @property
     def heartbeat(self) -> str:
@@ -56,12 +59,18 @@ class Grant(Terms, frozen=True, gc=False):
     def key(self) -> bytes:
         return lease_key(self.name)
 
+    @property
+    def may_be_regained(self) -> bool:
+        """Whether its holder sits out an outage, and then comes back for it."""
+        return self.name.startswith(JOB_LEASES) or (self.is_in_job and self.name.startswith(USER_LEASES))
+
     def is_open(self, state: State) -> bool:
         return version_of(state, self.key) == self.generation
 
     def is_held(self, state: State) -> bool:
         """Open, or rewritten as it was: that refuses the holder's writes, and leaves it the lease to stop under."""
-        return (found := read_grant(state, self.name)) is not None and found.token == self.token
+        found = read_grant(state, self.name)
+        return found is not None and found.token == self.token and found.broken_by is None
 
 
 _decode = msgspec.json.Decoder(Grant).decode
@@ -121,6 +130,12 @@ def closing(grant: Grant, extra: Request | None = None) -> Request:
     """Refused as a lost lease unless the grant is open."""
     request = _with_write(extra, grant.key, None)
     return replace(request, fences=[*request.fences, (grant.key, grant.generation)])
+
+
+def breaking(grant: Grant, author: str, message: str) -> Request:
+    """The grant stays, under a generation that nobody holds."""
+    terms = Terms(grant.token, grant.last_round, grant.ttl_s, grant.holder, grant.pid, grant.granted_at, author)
+    return Request(Writes([grant.key], [msgspec.json.encode(terms)]), [(grant.key, grant.generation)], message=message)
 
 
 def recovery_writes(state: State) -> Writes:

@@ -1,7 +1,6 @@
 """A grant's heartbeat object: counted renewals by the holder, until a watcher swaps one for "revoked"."""
 
 import asyncio
-from datetime import datetime
 from typing import Final
 
 from msgspec import Struct
@@ -12,13 +11,15 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import LeaseDeadline
-from bucketlog.leases.grants import Terms
+from bucketlog.leases.grants import BROKEN, Terms
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap, wrap
 
 _REVOKED: Final = b"revoked"
 _DEPARTED: Final = b"left at "
+_OUTDATED: Final = _DEPARTED + b"the upgrade"
 _ARRIVED: Final = b"came at "
+_BROKEN: Final = b"broken as "
 _COUNTER_BYTES: Final = 8
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
@@ -34,6 +35,12 @@ class Revoked(Struct, frozen=True):
     """The holder's deadline has passed, and no renewal can succeed."""
 
 
+class Broken(Struct, frozen=True):
+    """No renewal can succeed, but the holder's deadline may be up to a TTL away."""
+
+    etag: str
+
+
 class Damaged(Struct, frozen=True):
     """Its bytes say nothing. A swap can still test whether its ETag has stood for a TTL."""
 
@@ -46,16 +53,21 @@ class Departed(Struct, frozen=True):
 
 def departure(store_id: bytes, key: str, round: int) -> bytes:
     """For the place that a store leaves at that round, where a holder that does not follow must lose its lease."""
-    return _marker(store_id, key, _DEPARTED, round)
+    return _body(store_id, key, _DEPARTED + b"%d" % round)
 
 
 def arrival(store_id: bytes, key: str, round: int) -> bytes:
     """For the new place. No watcher has seen this version, so each starts its count again."""
-    return _marker(store_id, key, _ARRIVED, round)
+    return _body(store_id, key, _ARRIVED + b"%d" % round)
 
 
-def _marker(store_id: bytes, key: str, word: bytes, round: int) -> bytes:
-    return wrap(Kind.HEARTBEAT, store_id, NO_LINEAGE, key.rpartition("-")[2].encode() + word + b"%d" % round)
+def outdating(store_id: bytes, key: str) -> bytes:
+    """A holder of format 1 takes it for a departure, and cannot renew. To a watcher it is the last renewal."""
+    return _body(store_id, key, _OUTDATED, 1)
+
+
+def _body(store_id: bytes, key: str, state: bytes, version: int = 0) -> bytes:
+    return wrap(Kind.HEARTBEAT, store_id, NO_LINEAGE, key.rpartition("-")[2].encode() + state, version)
 
 
 class Heartbeat:
@@ -71,18 +83,21 @@ class Heartbeat:
     @property
     def revoked_size(self) -> int:
         """No renewal has this size, so a listing hints at which objects are worth reading."""
-        return len(self._encode(_REVOKED))
+        return len(_body(self._checkout.store_id, self.key, _REVOKED))
 
     async def renew(self, counter: int, replaces: str, timeout_s: float) -> Stored | Unknown:
-        body = self._encode(counter.to_bytes(_COUNTER_BYTES))
-        return await self._through.bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
+        return await self._put(counter.to_bytes(_COUNTER_BYTES), replaces, timeout_s)
 
     async def revoke(self, replaces: str) -> Stored | Unknown:
-        return await self._through.bucket.put(
-            self.key, self._encode(_REVOKED), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S
-        )
+        return await self._put(_REVOKED, replaces, REQUEST_TIMEOUT_S)
 
-    async def read(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Renewed | Revoked | Departed | Damaged | Unknown:
+    async def mark_broken(self, replaces: str, timeout_s: float) -> Stored | Unknown:
+        """Its bytes are new each time, or a watcher could count from an earlier sight of them."""
+        return await self._put(_BROKEN + self._checkout.env.random.randbytes(8).hex().encode(), replaces, timeout_s)
+
+    async def read(
+        self, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> Renewed | Revoked | Broken | Departed | Damaged | Unknown:
         reply = await self._through.bucket.get(self.key, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             return await self._explain_denial(reply, timeout_s) if reply.hint is Hint.DENIED else reply
@@ -97,7 +112,9 @@ class Heartbeat:
         state = payload.removeprefix(self._token)
         if state == _REVOKED:
             return Revoked()
-        if state.startswith(_DEPARTED):
+        if state.startswith(_BROKEN):
+            return Broken(reply.etag)
+        if state.startswith(_DEPARTED) and state != _OUTDATED:
             return Departed()
         return Renewed(reply.etag, 0 if state.startswith(_ARRIVED) else int.from_bytes(state))
 
@@ -106,10 +123,7 @@ class Heartbeat:
         page = await self._through.bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(page, Unknown):
             return None
-        try:
-            return datetime.fromisoformat(page.entries[0].modified).timestamp() if page.entries else if_absent
-        except ValueError:
-            return None
+        return page.entries[0].modified if page.entries else if_absent
 
     async def delete(self) -> None:
         """Only once the grant is closed or refused. What one try leaves behind, a sweeper deletes."""
@@ -122,8 +136,9 @@ class Heartbeat:
             return Unknown(Hint.MISSING, denial.detail)
         return denial
 
-    def _encode(self, state: bytes) -> bytes:
-        return wrap(Kind.HEARTBEAT, self._checkout.store_id, NO_LINEAGE, self._token + state)
+    async def _put(self, state: bytes, replaces: str, timeout_s: float) -> Stored | Unknown:
+        body = _body(self._checkout.store_id, self.key, state)
+        return await self._through.bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
 
 
 class Renewal:
@@ -198,6 +213,8 @@ class Renewal:
                     self._confirm(found_counter, etag)
                 case Revoked():
                     self._deadline.end("it was revoked")
+                case Broken():
+                    self._deadline.end(BROKEN)
                 case Departed():
                     self._side.start(self._side.follow_move)
 

@@ -1,6 +1,7 @@
 """A lease that this process holds, and work that outlasts one."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from enum import Enum, auto
@@ -10,6 +11,7 @@ from msgspec.structs import asdict, replace
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, borrowing_writes
 from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost
@@ -22,6 +24,9 @@ from bucketlog.tasks import Signal
 _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
+_WINDING_S = 1.0
+_TOUCH_SLACK_S = 2.0  # past the time at which a poll or a renewal is due
+_RETRY_S = 4.0  # for a call that was pausing between tries when an outage ended
 _SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
 
 
@@ -31,7 +36,7 @@ class LeaseState(Enum):
     PENDING = auto()  # the grant is on its way to the log. The heartbeat is renewed already, but no work starts.
     HELD = auto()  # the log has granted it
     CLOSING = auto()  # its own commit may close the grant, so only that tells of a loss. If refused, it is HELD again.
-    CLOSED = auto()  # the log shows the grant closed or refused, so its heartbeat may be deleted
+    CLOSED = auto()  # the log shows the grant closed, broken or refused
 
 
 class HeldLease:
@@ -39,6 +44,7 @@ class HeldLease:
 
     def __init__(self, checkout: Checkout, side: SideLoop, name: str, terms: Terms) -> None:
         self._checkout = checkout
+        self.env = checkout.env
         self._side = side
         self._asked_at = checkout.bucket
         self.state = LeaseState.PENDING
@@ -49,7 +55,7 @@ class HeldLease:
         self.timing = Timing(terms.ttl_s, checkout.env.tuning.max_ttl_s)
         self.deadline = LeaseDeadline(name, self.timing, checkout.env)
         self._renewal = Renewal(checkout, side, terms, self.deadline)
-        side.start(self._renewal.run)
+        self._is_renewing = False
 
     @property
     def generation(self) -> int:
@@ -59,9 +65,24 @@ class HeldLease:
     def is_lost(self) -> bool:
         return self.deadline.has_ended
 
+    def keep_renewing(self) -> None:
+        """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
+        if not self._is_renewing:
+            self._is_renewing = True
+            self._side.start(self._renewal.run)
+
+    def touch(self) -> tuple[float, float, float]:
+        """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
+        renewed_at, renewal_s = self.deadline.renewed_at.uptime, self.timing.renewal_s
+        due_at = -math.inf if self.is_lost else min(self._checkout.poll_overdue_at, renewed_at + renewal_s)
+        unseen_s = max(renewal_s, 2 * self._checkout.health.pace_s)
+        return due_at + _TOUCH_SLACK_S, renewed_at, unseen_s + _TOUCH_SLACK_S + _RETRY_S
+
     def check(self) -> None:
         """Raises `LeaseLost` once the lease has ended. Safe from any thread."""
         self.deadline.check()
+
+    check_for_good = check  # for the holder's own code, to which a loss is final
 
     async def goes_on_after(self, generation: int) -> bool:
         return False
@@ -86,7 +107,8 @@ class HeldLease:
     def stop(self, reason: str) -> None:
         """End the deadline and the renewals. A grant that is still open then expires."""
         self.deadline.end(reason)
-        self._side.cancel(self._renewal.run)
+        if self._is_renewing:
+            self._side.cancel(self._renewal.run)
 
     async def release(self, extra: Request | None = None) -> Decision:
         """Close the grant in one commit with `extra`, trying for as long as the lease lives.
@@ -139,8 +161,8 @@ class HeldLease:
 
     async def wait_for_borrowers(self, timeout_s: float) -> None:
         """Closing the grant would refuse them, though most have nothing to do with it."""
-        writes, give_up_at = borrowers(self._checkout, self.key), self._checkout.env.now() + timeout_s
-        while writes & borrowing_writes.copy().keys() and not self.is_lost and self._checkout.env.now() < give_up_at:
+        writes, give_up_at = borrowers(self._checkout, self.key), self.env.work_time() + timeout_s
+        while writes & borrowing_writes.copy().keys() and not self.is_lost and self.env.left_s(give_up_at):
             await asyncio.sleep(_BORROWERS_LOOK_S)
 
     async def _close(self, patience_s: float) -> None:
@@ -152,7 +174,7 @@ class HeldLease:
         try:
             await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
         except LeaseLost:
-            await self.note_closed()
+            self.state = LeaseState.CLOSED  # its heartbeat stays, since watchers of a broken grant count from that
             raise lease_lost(self.name, GRANT_CLOSED) from None
         await self.note_closed()
 
@@ -161,7 +183,7 @@ class Tenure:
     """A `Fence` for work that can outlast a lease.
 
     While its lease is lost the work is suspended, and nothing is written. Its owner then either resumes it under a
-    new lease, having proved that nobody else had one in between, or ends it.
+    new lease, having proved that nobody else had one in between, or ends it. It also winds the work's clock.
     """
 
     def __init__(self, lease: HeldLease) -> None:
@@ -169,6 +191,20 @@ class Tenure:
         self.key = lease.key
         self.changed = Signal()  # it was resumed or ended
         self._ended_by: str | None = None
+        self.winding = Winding(runs_until=lease.env.now(), sound_until=-math.inf)
+        self.on_change: Callable[[], object] = lambda: None  # the same, or it was wound
+        self._wind()
+
+    def clock(self, now: float) -> Winding:
+        """A `JobClock`. Safe from any thread."""
+        return self.winding
+
+    def _wind(self) -> None:
+        touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()
+        self.winding = self.winding.wound(self.lease.env.now(), *touch)
+        self.on_change()
+        if not self.has_ended:
+            asyncio.get_running_loop().call_later(_WINDING_S, self._wind)
 
     @property
     def generation(self) -> int:
@@ -182,6 +218,11 @@ class Tenure:
     def is_suspended(self) -> bool:
         return self.lease.is_lost and not self.has_ended
 
+    @property
+    def freezes(self) -> bool:
+        """Whether a coroutine that runs under it is to be held back."""
+        return self.is_suspended
+
     def check(self) -> None:
         """Raises `LeaseLost` while it is suspended, and once it has ended. Safe from any thread."""
         if self._ended_by is not None:
@@ -191,10 +232,12 @@ class Tenure:
     def resume(self, lease: HeldLease) -> None:
         self.lease = lease
         self.changed.notify()
+        self.on_change()
 
     def end(self, reason: str) -> None:
         self._ended_by = self._ended_by or reason
         self.changed.notify()
+        self.on_change()
 
     async def goes_on_after(self, generation: int) -> bool:
         while self.is_suspended:

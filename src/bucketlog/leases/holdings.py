@@ -13,11 +13,11 @@ from typing import Final
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
 from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, Interest
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE
-from bucketlog.leases.grants import Terms
+from bucketlog.leases.grants import BROKEN, Terms, read_grant
 from bucketlog.leases.holder import HeldLease, LeaseState
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
@@ -26,7 +26,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.position import Position
 
-_TICK_S: Final = 0.5
+_TICK_S: Final = 0.5  # sooner than any lease's first renewal
 _FRONT_BYTES: Final = 1024
 _SIDE_CHECK_FACTOR: Final = 1.25  # the checkout's own poll gets the first chance
 _REST_S_PER_LEASE: Final = 2e-4  # between looks at the log, so that they take a small share of the loop
@@ -55,7 +55,8 @@ class Holdings:
         """A pending lease. Call it before the grant is sent."""
         lease = HeldLease(self._checkout, self._side, name, terms)
         self._leases[lease] = None
-        self._side.start(self._tick)
+        if len(self._leases) == 1:  # it ends only when it finds none
+            self._side.start(self._tick)
         return lease
 
     def note_granted(self, lease: HeldLease, decision: Decision) -> None:
@@ -80,12 +81,15 @@ class Holdings:
 
     async def _follow_log(self) -> None:
         """Only the local copy can show a grant closed, or a log that was rolled back and has grown again."""
-        retry, has_polled = Retry(self._env), False
         while True:
+            await self._is_wanted.wait()
+            with self._checkout.watching(Interest.SYSTEM):
+                await self._follow_while_held()
             self._is_wanted.clear()
-            if not (granted := self._granted()):
-                await self._is_wanted.wait()
-                continue
+
+    async def _follow_while_held(self) -> None:
+        retry, has_polled = Retry(self._env), False
+        while granted := self._granted():
             age_s = self._look_at_log(granted)
             timing = min((lease.timing for lease in granted), key=lambda timing: timing.ttl_s)
             if age_s < timing.head_check_s - 0.001:
@@ -115,7 +119,8 @@ class Holdings:
                     if status.confirmed_at is not None:
                         lease.deadline.note_open(Moment(status.confirmed_at, status.confirmed_wall))
                 elif commit >= lease.generation and lease.state is LeaseState.HELD:
-                    lease.stop(GRANT_CLOSED)
+                    found = read_grant(view, lease.name)
+                    lease.stop(BROKEN if found and found.token == lease.grant.token else GRANT_CLOSED)
             return status.age_s(self._env)
         return math.inf
 
@@ -131,6 +136,8 @@ class Holdings:
             for lease in self._leases.copy():
                 if lease.is_lost:
                     del self._leases[lease]
+                else:
+                    lease.keep_renewing()
             if any(map(self._is_overdue, self._leases.copy())):
                 self._side.start(self._check_head)
 

@@ -1,11 +1,14 @@
 """A second event loop with its own connections, for requests that must not wait for the checkout's loop."""
 
 import asyncio
+import threading
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager, nullcontext, suppress
+from types import BuiltinFunctionType
 from typing import Any
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
+from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.bucket.interface import Bucket, Fetched, Unknown
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import find_moved
@@ -13,7 +16,7 @@ from bucketlog.errors import Corrupt, NotLive
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
 from bucketlog.short_turns import short_turns
-from bucketlog.tasks import Signal, stop
+from bucketlog.tasks import Signal, call_on, stop
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
@@ -22,14 +25,13 @@ _RENEWALS_AT_ONCE = 200
 _DELETIONS_AT_ONCE = 64
 
 
-def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *arguments: object) -> None:
-    """From any thread. A loop that has closed has nobody left to tell."""
-    with suppress(RuntimeError):
-        loop.call_soon_threadsafe(function, *arguments)
+def _has_real_threads() -> bool:
+    """gevent puts in greenlets, which share one thread, and asyncio allows a thread one running loop."""
+    return isinstance(threading.get_ident, BuiltinFunctionType)
 
 
 class SideLoop:
-    """Make and close it on the checkout's loop. A simulated bucket has only that loop, so there it is shared."""
+    """Make and close it on the checkout's loop. Under gevent or in a simulation, that loop is the only one."""
 
     def __init__(self, client: BucketClient) -> None:
         self._client = client
@@ -41,8 +43,9 @@ class SideLoop:
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
-        if isinstance(client.bucket, S3Bucket):
+        if isinstance(client.bucket, S3Bucket) and _has_real_threads():
             self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
+            hold_during_forks(self._loop)
             client.env.start_thread("bucketlog leases", self._run)
 
     @property

@@ -81,7 +81,7 @@ class Reprieve:
             self._note_lapse(self._env.now() - began_at)
 
     def overdue_in_s(self, grant: Grant) -> float:
-        if not grant.name.startswith(JOB_LEASES):
+        if not grant.may_be_regained:
             return math.inf
         return self._observations.time_left_s(grant) - (1 - _OVERDUE_SHARE) * grant.ttl_s
 
@@ -105,7 +105,7 @@ class Reprieve:
 
     def left_s(self, grant: Grant, is_revoked: bool) -> float:
         """Until this watcher may end the grant."""
-        if not grant.name.startswith(JOB_LEASES):
+        if not grant.may_be_regained:
             return 0.0
         self._tick()
         now, left_s = self._env.now(), self._lapse_left_s(grant)
@@ -182,7 +182,7 @@ class Sweeper:
         try:
             while True:
                 if not self._has_work():
-                    await asyncio.sleep(_IDLE_LOOK_S)
+                    await self._checkout.rest(_IDLE_LOOK_S)
                     continue
                 if self.election.sweep_s and (self._watching is None or self._watching.done()):
                     self._watching = asyncio.create_task(self._watch())
@@ -207,14 +207,15 @@ class Sweeper:
 
     async def _watch(self) -> None:
         reprieve = Reprieve(self._checkout, self._observations, self.election)
-        noticing = asyncio.create_task(reprieve.notice_pauses())
+        noticing, was_failing = asyncio.create_task(reprieve.notice_pauses()), False
         try:
             while (sweep_s := self.election.sweep_s) and self._has_work():
                 began_at, wait_s = self._checkout.env.now(), sweep_s
                 try:
-                    wait_s = await self._sweep(reprieve)
+                    wait_s, was_failing = await self._sweep(reprieve), False
                 except Error as error:
-                    logger.debug("could not sweep leases: %s", error)
+                    log, was_failing = logger.debug if was_failing else logger.warning, True
+                    log("cannot watch the leases, so no dead runner is replaced from here: %s", error)
                 wait_s = min(wait_s, began_at + sweep_s - self._checkout.env.now())
                 await asyncio.sleep(max(_SHORTEST_SWEEP_S, wait_s + 0.001))
             if self._expiring:

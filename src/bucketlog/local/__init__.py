@@ -1,6 +1,6 @@
 """A checkout's copy of the records: a tail of verbatim rounds, over sorted runs, over key-range parts.
 
-state/              one SQLite database: the position, the names of two table sets, and the newest rounds
+state/              one file that only grows: the position, the names of two table sets, and the newest rounds
 shelves/<name>/     immutable tables (parts, or runs) and their list
 downloads/          verified parts of a restore that has not finished
 """

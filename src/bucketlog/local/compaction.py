@@ -4,17 +4,23 @@ Each step builds beside the live files and swaps the state, so two processes may
 The lock only saves them the work. It also purges the files of what the store's history no longer holds.
 """
 
+import math
 import os
+import re
 import threading
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from contextlib import closing, nullcontext, suppress
 from functools import partial
-from itertools import chain, groupby, islice
+from itertools import chain, compress, repeat
+from operator import is_
+from pathlib import Path
 from typing import Final
 
+from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.environment import Environment
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
@@ -27,7 +33,8 @@ from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables, require_digest
-from bucketlog.local.workers import Stopped, raise_if_stopped, until
+from bucketlog.local.workers import Stopped, in_workers, raise_if_stopped, serve, until
+from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
 from bucketlog.tuning import Tuning
@@ -38,11 +45,19 @@ _OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so i
 _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
 _SWEEP_AGAIN_S: Final = 30.0
-_LONG_STRETCH: Final = 64
+_OVERDUE_PURGE_S: Final = 600.0
+_LONG_STRETCH: Final = re.compile(b"\x01{64,}")
+_READS_A_LOOK_UP: Final = 8  # a scan passes this many records in the time that one key takes to find
 _QUICK_FOLD_BYTES: Final = 16 << 20
 # A run is merged once those after it are this many times its size. Small runs cost little to merge, and slow each scan.
 _SMALL_MERGE_RATIO: Final = 2.5
 _MERGE_RATIO: Final = 7.0
+
+
+class _Job(Struct):
+    tuning: Tuning
+    folder: bytes
+    may_merge: bool
 
 
 class Compactor:
@@ -55,6 +70,7 @@ class Compactor:
         self._shared = SharedRuns(files.shared)
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
+        self._purge_overdue_at = math.inf
 
     def _tail_fullness(self, state: CopyState) -> float:
         tuning = self._tuning
@@ -69,33 +85,47 @@ class Compactor:
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
         can_purge = state.purged_round < state.history_round and now >= self._purge_at
-        return can_flush or can_sweep or can_purge or self._files.database.needs_checkpoint()
+        return can_flush or can_sweep or can_purge or self._files.database.needs_rewriting()
 
     def sweep(self) -> None:
         self._unpin_old_files()
         self._sweep_at = None if self._files.sweep() else self._files.env.now() + _SWEEP_AGAIN_S
 
-    def compact(self, quick: bool, is_indexed: bool) -> None:
+    def compact(self, quick: bool, is_indexed: bool, aside_from: float) -> None:
         files = self._files
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)
-        with closing(lock) if lock else nullcontext():
-            if lock is None and self._tail_fullness(files.state()) < _OVERDUE:
-                return
-            with suppress(Stopped):
+        with closing(lock) if lock else nullcontext(), suppress(Stopped):
+            must_purge = self._is_purge_overdue(state := files.state())
+            if lock or must_purge or self._tail_fullness(state) >= _OVERDUE:
                 if turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD):
                     with closing(turn):
-                        self._flush_tail()
-                        is_overdue = len(files.consistently(files.tables).runs) >= _OVERDUE_RUNS
-                        if is_overdue or (lock and not quick):
-                            files.consistently(self._compact)
-                if lock:
-                    self.purge(quick)
+                        is_long = files.state().tail_changes >= aside_from
+                        (self._move_down_aside if is_long else self.move_down)(bool(lock) and not quick)
+                if lock or must_purge:
+                    self.purge(quick, can_wait=not must_purge)
                 self.sweep()
-                if files.database.needs_checkpoint():
-                    files.database.checkpoint()
+            if files.database.needs_rewriting():
+                files.database.rewrite()
 
-    def purge(self, quick: bool) -> None:
+    def move_down(self, may_merge: bool) -> None:
+        files = self._files
+        self._flush_tail()
+        if may_merge or len(files.consistently(files.tables).runs) >= _OVERDUE_RUNS:
+            files.consistently(self._compact)
+
+    def _move_down_aside(self, may_merge: bool) -> None:
+        """A thread would take the interpreter at each of the loop's reads of a table, and stall it for a second."""
+        files = self._files
+        scratch = files.new_table_set()
+        in_workers(__name__, scratch.path, [pack(_Job(self._tuning, bytes(files.folder), may_merge))], files.closed)
+
+    def _is_purge_overdue(self, state: CopyState) -> bool:
+        now, is_due = self._files.env.now(), state.purged_round < state.history_round
+        self._purge_overdue_at = min(self._purge_overdue_at, now + _OVERDUE_PURGE_S) if is_due else math.inf
+        return now >= self._purge_overdue_at
+
+    def purge(self, quick: bool, can_wait: bool) -> None:
         """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later call does."""
         files, database = self._files, self._files.database
         state = files.state()
@@ -108,7 +138,7 @@ class Compactor:
             while files.state().base.round < state.position.round:
                 raise_if_stopped(files.closed)
                 files.consistently(self._flush)
-            files.consistently(partial(self._fold, is_wanted=True))
+            files.consistently(partial(self._fold, is_wanted=True, can_wait=can_wait))
         self._unpin_old_files()
         if (state := files.state()).folded_round < history_round or not files.sweep():
             return
@@ -119,7 +149,7 @@ class Compactor:
         forget_through = min(state.base.round, database.last_round_stored_with(history_round))
         while not database.swap(state := files.state(), state, forget_through=forget_through):
             raise_if_stopped(files.closed)
-        if database.erase_free_space():
+        if database.rewrite():
             while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
                 raise_if_stopped(files.closed)
             self._purge_at = 0.0
@@ -177,10 +207,10 @@ class Compactor:
             merged = self._shared.merged(table_set, state.base, newer, build)
             self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
 
-    def _fold(self, state: CopyState, *, is_wanted: bool = False) -> bool:
+    def _fold(self, state: CopyState, *, is_wanted: bool = False, can_wait: bool = True) -> bool:
         """False if it is not due, or must wait."""
         files, tables = self._files, self._files.tables(state)
-        if (turn := self._turn_to_fold(state, tables, is_wanted)) is None:
+        if (turn := self._turn_to_fold(state, tables, is_wanted, can_wait)) is None:
             return False
         with closing(turn):
             table_set = files.new_table_set()
@@ -189,7 +219,7 @@ class Compactor:
         self._replace_runs(state, tables.runs, [], table_set.seal(parts), state.base.round)
         return True
 
-    def _turn_to_fold(self, state: CopyState, tables: Tables, is_wanted: bool) -> PoolClaim | None:
+    def _turn_to_fold(self, state: CopyState, tables: Tables, is_wanted: bool, can_wait: bool) -> PoolClaim | None:
         """A fold can wait: for room to spare, and for the machine's other checkouts to finish theirs."""
         env, folder = self._files.env, self._files.folder
         fullness = _fold_fullness(tables, self._tuning) / _jitter(state.parts)
@@ -199,7 +229,7 @@ class Compactor:
         with disk_errors(folder):
             if env.free_disk_bytes(folder) < 2 * tables.size:
                 return None
-        cache = machine_cache(env, folder) if fullness < _OVERDUE else None
+        cache = machine_cache(env, folder) if can_wait and fullness < _OVERDUE else None
         return cache.claim("fold") if cache else PoolClaim(folder, None)
 
     def _replace_runs(
@@ -241,7 +271,7 @@ def merged_run(table_set: TableSet, beneath: Tables, runs: Sequence[Table], stop
 
 
 def _write(table_set: TableSet, beneath: Tables | None, stream: Stream, most_keys: int, moved: bytes) -> list[Table]:
-    needed = _without_idle_deletions(beneath, _without_idle_stretches(beneath, stream)) if beneath else stream
+    needed = _without_idle_deletions(beneath, stream) if beneath else stream
     run = write_run(table_set, needed, filter_for=most_keys, digest=moved)
     if run is None:
         require_digest(bytes(16), moved)
@@ -249,35 +279,33 @@ def _write(table_set: TableSet, beneath: Tables | None, stream: Stream, most_key
 
 
 def _without_idle_deletions(beneath: Tables, stream: Stream) -> Stream:
-    """Leases and jobs come and go all day. Their deletions would slow every scan of them until the next fold."""
+    """Leases, jobs and queues come and go all day. Their deletions would slow every scan of them until the next fold.
+
+    A long stretch of deletions is tested as one. Of the rest, users' keys are too many to look up.
+    """
     last_blocks: dict[Table, Changes] = {}
     for batch in stream:
-        at = bisect_left(batch.keys, SYSTEM)
-        if None in batch.values[at:]:
-            system = zip(batch.keys[at:], batch.values[at:], strict=True)
-            needed = [value is not None or beneath.get(key, last_blocks) is not None for key, value in system]
-            batch = select(batch, [True] * at + needed)
-        if batch.keys:
-            yield batch
+        keys, untested = batch.keys, bytearray(map(is_, batch.values, repeat(None)))
+        needed = [True] * len(keys)
+        for start, end in [stretch.span() for stretch in _LONG_STRETCH.finditer(untested)]:
+            if (held := _held_among(beneath, keys[start:end])) is not None:
+                needed[start:end], untested[start:end] = held, bytes(end - start)
+        first = bisect_left(keys, SYSTEM)
+        for at in compress(range(first, len(keys)), untested[first:]):
+            needed[at] = beneath.get(keys[at], last_blocks) is not None
+        if any(needed):
+            yield batch if all(needed) else select(batch, needed)
 
 
-def _without_idle_stretches(beneath: Tables, stream: Stream) -> Stream:
-    """So do a queue's. Users' keys are too many to look up, so only a long stretch of deletions is tested, as one."""
-    for batch in stream:
-        if batch.values.count(None) >= _LONG_STRETCH:
-            needed: list[bool] = []
-            for is_live, places in groupby(range(len(batch.keys)), lambda at: batch.values[at] is not None):  # noqa: B023
-                keys = [batch.keys[at] for at in places]
-                needed += [True] * len(keys) if is_live or len(keys) < _LONG_STRETCH else _may_hold(beneath, keys)
-            batch = select(batch, needed)
-        yield batch
-
-
-def _may_hold(tables: Tables, keys: list[bytes]) -> list[bool]:
-    """It reads no more of the tables than there are keys."""
-    batches = chain.from_iterable(tables.streams(keys[0], keys[-1] + b"\0"))
-    held = list(islice(chain.from_iterable(batch.keys for batch in batches), len(keys)))
-    return [True] * len(keys) if len(held) == len(keys) else list(map(set(held).__contains__, keys))
+def _held_among(tables: Tables, keys: list[bytes]) -> list[bool] | None:
+    """Whether each has a record there. None if they lie among so many others that reading on is not worth it."""
+    found: dict[bytes, bytes | None] = {}
+    left = len(keys) * (_READS_A_LOOK_UP if keys[0] >= SYSTEM else 1)
+    for batch in chain.from_iterable(tables.streams(keys[0], keys[-1] + b"\0")):
+        if (left := left - len(batch.keys)) <= 0:
+            return None
+        found.update(zip(batch.keys, batch.values, strict=True))
+    return list(map(bool, map(found.get, keys)))
 
 
 def _first_to_merge(runs: Sequence[Table], tuning: Tuning) -> int | None:
@@ -297,3 +325,13 @@ def _fold_fullness(tables: Tables, tuning: Tuning) -> float:
     records = max(tuning.fold_share * sum(ref.count for ref in parts), tuning.fold_min_tails * tuning.tail_changes)
     size = max(tuning.fold_share * sum(ref.size for ref in parts), 2 * tuning.tail_bytes)
     return max(sum(ref.count for ref in runs) / records, sum(ref.size for ref in runs) / size)
+
+
+def _work(order: bytes) -> bytes:
+    job = unpack(order, _Job)
+    Compactor(Files(Path(os.fsdecode(job.folder)), Environment(job.tuning)), lambda: None).move_down(job.may_merge)
+    return b""
+
+
+def _main(path: Path) -> None:
+    serve(path, _work)

@@ -1,5 +1,6 @@
 """The local copy, as the layers above see it. Any number of threads and processes may use one at once."""
 
+import math
 import threading
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
@@ -23,7 +24,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
-from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
+from bucketlog.local.view import LocalView, Tables, digest_of, require_digest
 from bucketlog.local.workers import Stopped
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
@@ -33,7 +34,8 @@ from bucketlog.protocol.records import END
 __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
 _LARGE_TAIL_BYTES: Final = 8 << 20
-_ROUNDS_PER_WRITE: Final = 256  # bounds how long the database's lock is held
+_MOST_LAYERS_PER_TAIL: Final = 8
+_ROUNDS_PER_WRITE: Final = 256  # they are read back and forgotten together
 
 
 class LocalCopy:
@@ -47,16 +49,17 @@ class LocalCopy:
         self._compactor = Compactor(self.files, self._state)
         self._database = self.files.database
         self._newest: tuple[CopyState, LocalView] | None = None
+        self._layers: tuple[CopyState, Sequence[AnyLayer]] | None = None  # that view's, which may outlast its tables
 
     def close(self) -> None:
         """Views stay valid. A `compact` or `folded_parts` in another thread stops soon."""
-        self._newest = None
+        self._newest = self._layers = None
         self.files.close()
 
     def has_files(self) -> bool:
         """Whether there are records or a position here. An unfinished first restore leaves neither."""
-        if not self._database.path.exists():
-            return has_sealed_table_set(self.folder) or bool(entries(self.folder / STATE_FOLDER))
+        if not self._database.exists():
+            return has_sealed_table_set(self.folder)
         try:
             return self._database.state() is not None
         except Corrupt:
@@ -73,6 +76,7 @@ class LocalCopy:
             self.files.release_all_but(state)
             if newest and newest[0].table_sets != state.table_sets:
                 self._newest = None
+            self._layers_for(state)
         return state
 
     def view(self) -> LocalView:
@@ -82,16 +86,23 @@ class LocalCopy:
         return self.files.consistently(self._view_of)
 
     def _view_of(self, state: CopyState) -> LocalView:
-        newest = self._newest
-        layers: Sequence[AnyLayer]
-        if newest and newest[0].table_sets == state.table_sets and newest[0].position.round <= state.position.round:
-            tables, layers, at = newest[1].tables, newest[1].layers, newest[0].position
-        else:
-            tables, layers, at = self.files.tables(state), [], state.base
+        newest, held = self._newest, self._layers_for(state)
+        tables = newest[1].tables if newest and newest[0].table_sets == state.table_sets else self.files.tables(state)
+        layers, at = (held[1], held[0].position) if held else ([], state.base)
         added = Rounds.joined(self.files.tail(at, state.position))
         view = LocalView(state.status(self.env.boot_id()), tables, with_rounds(layers, added))
-        self._newest = state, view
+        self._newest, self._layers = (state, view), (state, view.layers)
         return view
+
+    def _layers_for(self, state: CopyState) -> tuple[CopyState, Sequence[AnyLayer]] | None:
+        """Layers stay true over runs that were made of their rounds. They go once what is left is cheap to index."""
+        if (held := self._layers) and held[0].table_sets != state.table_sets:
+            is_useful = sum(layer.weight for layer in held[1]) < _MOST_LAYERS_PER_TAIL * state.tail_changes
+            if not (is_useful and held[0].parts == state.parts):
+                held = self._layers = None
+        if held and held[0].base.round <= state.base.round <= held[0].position.round <= state.position.round:
+            return held
+        return None
 
     def append(
         self, frames: Sequence[Frame], attachments: Mapping[str, bytes], confirmation: Confirmation | None
@@ -109,16 +120,6 @@ class LocalCopy:
             new, rounds = self._advanced(state, frames, attachments, confirmation)
             if new == state or (self._database.swap(state, new, rounds) and new.position.round >= last_round):
                 return
-
-    def pass_reset(self, reset: Frame) -> bool:
-        """Slow. Apply it like any round, if its digest proves that what it carries is all that it changes."""
-        while (view := self.view()).position.round < reset.round:
-            held, rounds, state = view.position, Rounds([reset]), self.files.state()
-            if not reset.follows(held) or digest_after(view, held.digest, rounds.changes()) != reset.digest:
-                return False
-            if state.position == held and self._database.swap(state, _with_rounds(state, rounds), rounds):
-                break
-        return True
 
     def _advanced(
         self,
@@ -142,7 +143,7 @@ class LocalCopy:
             raise damaged(f"it has gone back to round {held.round}")
         if not fresh[0].follows(held):
             raise self.diverged(held.round)
-        if any(frame.is_reset for frame in fresh):
+        if any(frame.needs_snapshot for frame in fresh):
             raise ValueError("a reset is applied by a restore")
         return Rounds.of(fresh[:_ROUNDS_PER_WRITE], attachments)
 
@@ -203,22 +204,28 @@ class LocalCopy:
                     return None
         return found
 
+    def tail_changes(self) -> int:
+        return self.files.state().tail_changes
+
     def needs_compacting(self) -> bool:
         """Judged by the state as this process last saw it."""
         state = self._database.last_state or self._state()
         return state is not None and self._compactor.is_due(state)
 
-    def compact(self, quick: bool = False) -> None:
-        """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue."""
+    def compact(self, quick: bool = False, *, aside_from: float = math.inf) -> None:
+        """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue.
+
+        A worker process does the work if the tail has `aside_from` changes.
+        """
         if (state := self._state()) and not self.files.closed.is_set():
-            self._compactor.compact(quick, _indexed_count(self._newest) >= self.env.tuning.tail_changes)
+            self._compactor.compact(quick, _indexed_count(self._newest) >= self.env.tuning.tail_changes, aside_from)
             if not quick or state.tail_bytes >= _LARGE_TAIL_BYTES:
                 release_free_memory()
 
     def purge(self) -> None:
         """Slow. Leave no byte of the records that the store's history no longer holds."""
         with suppress(Stopped):
-            self._compactor.purge(quick=False)
+            self._compactor.purge(quick=False, can_wait=False)
 
     def sweep(self) -> None:
         """Delete the files that neither the state nor any view needs."""

@@ -3,9 +3,8 @@
 import errno
 import fcntl
 import os
-import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from bucketlog.environment import Environment
@@ -97,15 +96,36 @@ def link(source: Path, target: Path) -> None:
     except OSError as error:
         if error.errno not in (errno.EPERM, errno.EMLINK, errno.EXDEV, errno.ENOTSUP):
             raise
+        import shutil
+
         shutil.copyfile(source, target)
 
 
 def entries(folder: Path) -> list[Path]:
+    """Without the hidden files that desktops leave everywhere."""
     try:
-        return [folder / name for name in sorted(os.listdir(folder))]
+        return [folder / name for name in sorted(os.listdir(folder)) if not name.startswith(".")]
     except (FileNotFoundError, NotADirectoryError):
         return []
 
 
+def add_flag(folder: Path, name: str) -> None:
+    """An empty file for other processes to find, in a folder that is there only while it has one."""
+    for _ in range(8):  # another process may remove the folder between the two steps
+        with suppress(OSError):
+            folder.mkdir(exist_ok=True)
+            (folder / name).touch()
+            return
+
+
+def remove_flag(folder: Path, name: str) -> None:
+    """Only whoever removes a file removes the folder, or busy readers would take it from under each `add_flag`."""
+    with suppress(OSError):
+        (folder / name).unlink()
+        folder.rmdir()
+
+
 def remove_tree(folder: Path) -> None:
+    import shutil  # it loads two compressors, which no command should wait for
+
     shutil.rmtree(folder, ignore_errors=True)

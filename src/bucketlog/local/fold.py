@@ -4,33 +4,28 @@ A large fold is shared among worker processes.
 """
 
 import os
-import subprocess
 import threading
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
 from itertools import pairwise
 from pathlib import Path
-from typing import Final
 
 from msgspec import Struct
 
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.merge import merge, without_deletions
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_parts
 from bucketlog.local.view import Tables
-from bucketlog.local.workers import Stopped, give_way, start_worker, until, worker_count, worker_died
+from bucketlog.local.workers import in_workers, serve, until, worker_count
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, SYSTEM
 from bucketlog.tuning import Tuning
 
 KeyRange = tuple[bytes, bytes]
-_POLL_S: Final = 0.02
 _Located = tuple[bytes, PartRef]  # with the path of its table set
 
 
@@ -40,12 +35,6 @@ class _Job(Struct):
     parts: list[_Located]
     runs: list[_Located]
     ranges: list[KeyRange]
-
-
-class _Result(Struct):
-    parts: list[PartRef] = []
-    damage: str = ""
-    disk_error: str = ""
 
 
 def _fold_range(table_set: TableSet, tables: Tables, keys: KeyRange, stop: threading.Event) -> list[PartRef]:
@@ -94,61 +83,27 @@ def _fold_in_workers(
 ) -> list[PartRef]:
     count = min(worker_count(), len(ranges))
     parts, runs = ([(bytes(table.path.parent), table.ref) for table in kind] for kind in (tables.parts, tables.runs))
-    workers = []
-    with disk_errors(table_set.path), ExitStack() as cleanup:
-        for number in range(count):
-            path = table_set.path / f"job-{number}"
-            path.write_bytes(
-                pack(_Job(table_set.env.tuning, bytes(table_set.path), parts, runs, ranges[number::count]))
-            )
-            cleanup.callback(path.unlink)
-            workers.append((start_worker(__name__, path, cleanup), path))
-        return [ref for worker, path in workers for ref in _result(worker, path, stop)]
+    tuning, path = table_set.env.tuning, bytes(table_set.path)
+    jobs = [pack(_Job(tuning, path, parts, runs, ranges[number::count])) for number in range(count)]
+    return [ref for answer in in_workers(__name__, table_set.path, jobs, stop) for ref in unpack(answer, list[PartRef])]
 
 
-def _result(worker: "subprocess.Popen[bytes]", path: Path, stop: threading.Event) -> list[PartRef]:
-    while worker.poll() is None:
-        if stop.wait(_POLL_S):
-            raise Stopped
-    if worker.returncode:
-        raise worker_died(path.parent, worker.returncode)
-    result = unpack(path.read_bytes(), _Result)
-    if result.damage:
-        raise Corrupt(result.damage)
-    if result.disk_error:
-        raise DiskError(result.disk_error)
-    return result.parts
-
-
-def _work(job: _Job) -> _Result:
+def _work(order: bytes) -> bytes:
+    job = unpack(order, _Job)
     env = Environment(job.tuning)
 
     def set_at(path: bytes) -> TableSet:
         return TableSet(Path(os.fsdecode(path)), env)
 
     tables = Tables(*([Table(set_at(path), ref) for path, ref in kind] for kind in (job.parts, job.runs)))
-    table_set, result = set_at(job.table_set), _Result()
-    try:
-        for keys in job.ranges:
-            for ref in _fold_range(table_set, tables, keys, threading.Event()):
-                with disk_errors(table_set.path):
-                    sync(table_set.path_of(ref))  # now, while other workers compute
-                result.parts.append(ref)
-    except Corrupt as error:
-        result.damage = str(error)
-    except Error as error:
-        result.disk_error = str(error)
-    return result
+    table_set, parts = set_at(job.table_set), []
+    for keys in job.ranges:
+        for ref in _fold_range(table_set, tables, keys, threading.Event()):
+            with disk_errors(table_set.path):
+                sync(table_set.path_of(ref))  # now, while other workers compute
+            parts.append(ref)
+    return pack(parts)
 
 
 def _main(path: Path) -> None:
-    def end_with_parent() -> None:
-        os.read(0, 1)  # nothing is ever sent: this returns when the parent dies
-        os._exit(1)
-
-    threading.Thread(target=end_with_parent, daemon=True).start()
-    give_way()
-    result = _work(unpack(path.read_bytes(), _Job))
-    with path.open("r+b") as file:  # over the job, which needs no new space on a full disk
-        file.write(pack(result))
-        file.truncate()
+    serve(path, _work)

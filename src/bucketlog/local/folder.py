@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Mapping
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -9,9 +10,10 @@ from pathlib import Path
 import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
-from bucketlog.local.disk import disk_errors, entries, replace_file, sync
+from bucketlog.local.disk import add_flag, disk_errors, entries, remove_flag, replace_file, sync
 
 FOLDER_NAME = ".bucketlog"
+WORKSPACE_VARIABLE = "BUCKETLOG_WORKSPACE"  # tells a job its runner's checkout
 _NOTE_NAME = "store.json"
 _KEPT = "kept"
 
@@ -22,11 +24,11 @@ class Membership(msgspec.Struct, frozen=True):
     is_joining: bool  # until the first restore ends, files without a position are its downloads
 
 
-def find_folder(start: str | os.PathLike[str]) -> Path:
-    """The nearest checkout at or above `start`."""
+def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.environ, cwd: str = "") -> Path:
+    """The nearest checkout at or above `start`. A job that has gone outside any still has its runner's."""
     path = Path(start).resolve()
     if path.is_dir():
-        for directory in path, *path.parents:
+        for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
             if (directory / FOLDER_NAME).is_dir():
                 return directory / FOLDER_NAME
     raise NotRestored(
@@ -34,9 +36,17 @@ def find_folder(start: str | os.PathLike[str]) -> Path:
     )
 
 
-def open_folder(start: str | os.PathLike[str]) -> tuple[Path, Membership]:
+def _runners_workspace(path: Path, environ: Mapping[str, str] = os.environ, cwd: str = "") -> list[Path]:
+    """Only for the current folder: any other was named on purpose."""
+    workspace = environ.get(WORKSPACE_VARIABLE)
+    return [Path(workspace)] if workspace and path == Path(cwd).absolute() else []
+
+
+def open_folder(
+    start: str | os.PathLike[str], environ: Mapping[str, str] = os.environ, cwd: str = ""
+) -> tuple[Path, Membership]:
     """The nearest checkout, and its store."""
-    folder = find_folder(start)
+    folder = find_folder(start, environ, cwd)
     if (membership := read_membership(folder)) is None:
         raise NotRestored(
             f"A join or init in {folder.parent} has never finished. Run `bucketlog join URL` there, "
@@ -48,7 +58,8 @@ def open_folder(start: str | os.PathLike[str]) -> tuple[Path, Membership]:
 
 def shadow_outer_checkout(folder: Path) -> None:
     """Once someone has meant a folder for one store, commands there must not fall through to another."""
-    if any((directory / FOLDER_NAME).is_dir() for directory in folder.parent.parents):
+    path = folder.parent
+    if any((directory / FOLDER_NAME).is_dir() for directory in (*path.parents, *_runners_workspace(path))):
         with disk_errors(folder):
             _make_folder(folder)
 
@@ -68,16 +79,19 @@ def asides_of(folder: Path) -> set[Path]:
 
 
 def set_folder_aside(folder: Path) -> Path:
+    import shutil
+
     aside = next(path for n in count(1) if not (path := folder.with_name(f"{folder.name}.aside-{n}")).exists())
     with disk_errors(folder):
-        folder.rename(aside)
+        # overlayfs cannot rename a folder of an image
+        shutil.move(folder, aside, lambda *paths: sync(Path(shutil.copy2(*paths))))
         _make_folder(folder)
     return aside
 
 
 def kept_copies(folder: Path) -> list[Path]:
     """Copies that were replaced with no proof that the log has all their writes. Each can be read as a checkout."""
-    return entries(folder / _KEPT)
+    return list(filter(Path.is_dir, entries(folder / _KEPT)))
 
 
 def keep_checkout(folder: Path, copy: Path, name: str) -> Path:
@@ -124,7 +138,7 @@ def write_membership(folder: Path, membership: Membership, token: str) -> None:
 
 
 class UnappliedRounds:
-    """Rounds that a process of this checkout has saved, but could not apply to the local copy.
+    """Rounds that a process of this checkout has saved, and that the local copy did not have yet.
 
     They keep its other processes from answering without that write. Each is an empty file, which a full disk can take.
     """
@@ -132,23 +146,24 @@ class UnappliedRounds:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / "owed"
         self._name = str(self._folder)
+        self._highest = 0  # of this process's, whatever the disk does
 
     def add(self, round: int) -> None:
-        for _ in range(2):  # a reader may remove the folder between the two steps
-            with suppress(OSError):
-                self._folder.mkdir(exist_ok=True)
-                (self._folder / str(round)).touch()
-                return
+        add_flag(self._folder, str(round))
+        self._highest = max(self._highest, round)
+        with suppress(OSError):  # or a writer that is long behind would leave one for each write
+            for earlier in sorted(self._noted())[:-1]:
+                os.unlink(f"{self._name}/{earlier}")
 
-    def reach_past(self, round: int) -> bool:
-        """Also forgets those up to `round`. With none, it costs one system call."""
-        if not os.access(self._name, os.F_OK):
-            return False
-        for path in entries(self._folder):
-            if path.name.isdecimal() and int(path.name) > round:
-                return True
-            with suppress(OSError):
-                path.unlink()
-        with suppress(OSError):
-            self._folder.rmdir()
-        return False
+    def highest(self) -> int:
+        """Ask before taking a view, since a round is forgotten once it is applied. With none, it is one system call."""
+        return max([self._highest, *self._noted()])
+
+    def forget_through(self, round: int) -> None:
+        for noted in self._noted():
+            if noted <= round:
+                remove_flag(self._folder, str(noted))
+
+    def _noted(self) -> list[int]:
+        paths = entries(self._folder) if os.access(self._name, os.F_OK) else ()
+        return [int(path.name) for path in paths if path.name.isdecimal()]

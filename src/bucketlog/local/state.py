@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Moment
+from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.position import Position
 
 
@@ -16,7 +17,12 @@ class Confirmation(Struct, frozen=True):
     etag: str
     sent_at: float
     sent_wall: float = 0.0  # the same moment by the wall clock, which goes on where the other stops in sleep
-    history_round: int = 0  # where that head's history begins, if the reply said
+    history_round: int = 0  # where that head's history begins, if the reply said,
+    origins: Origins | None = None  # and where its rounds lie
+
+    @classmethod
+    def of(cls, header: HeadHeader, etag: str, sent_at: float, sent_wall: float) -> "Confirmation":
+        return cls(header.position, etag, sent_at, sent_wall, header.history_round, header.origins)
 
 
 class CopyStatus(Struct, frozen=True):
@@ -24,6 +30,7 @@ class CopyStatus(Struct, frozen=True):
     etag: str  # empty unless `head` had this ETag at this position
     confirmed_at: float | None  # the copy holds all that was saved before then; None unless stamped in this boot
     confirmed_wall: float = 0.0
+    origins: Origins | None = None  # of the last head that was read
 
     def age_s(self, env: Environment) -> float:
         """Of its confirmation: infinite if it has none, or one from the future."""
@@ -48,6 +55,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     folded_round: int = 0  # the parts hold nothing that was deleted or replaced up to this round,
     purged_round: int = 0  # and up to this one, nor does any other file
     history_round: int = 0  # how far they should reach: where the store's history begins
+    origins: Origins | None = None
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -55,7 +63,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
 
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
-        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall)
+        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall, self.origins)
 
     def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "CopyState":
         """A copy that is behind the confirmed position learns nothing from it."""
@@ -67,6 +75,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             self,
             history_round=max(self.history_round, confirmation.history_round),
             etag=confirmation.etag if takes_etag else self.etag,
+            origins=(takes_etag and confirmation.origins) or self.origins,
             boot_id=boot_id,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,
             confirmed_wall=confirmation.sent_wall if is_newest else self.confirmed_wall,

@@ -13,6 +13,7 @@ from array import array
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from hashlib import file_digest
 from pathlib import Path
 from typing import Final, Protocol, TypeAlias
@@ -30,6 +31,7 @@ from bucketlog.protocol.records import Changes
 
 MAGIC: Final = b"BKLG table 1\n"
 POINTER: Final = struct.Struct("<QIQ")  # offset, size, checksum
+BLOCK_BYTES: Final = 32 << 10  # before compression; one larger record gets a block to itself
 
 _MAX_OPEN_FILES: Final = 192
 _BATCH_RECORDS: Final = 1024
@@ -118,22 +120,30 @@ class Table:
             block.versions = [v or imported_at for v in versions] if any(versions) else [imported_at] * len(versions)
         return block
 
-    def block_for(self, key: bytes) -> Changes | None:
-        """The one block that could hold the key."""
-        root = self.root
-        at = bisect_left(root.last_keys, key)
-        if at == len(root.last_keys):
+    def page(self, number: int) -> IndexPage:
+        return unpack(self._follow(self.root.pointers, number), IndexPage)
+
+    def small_block(self, pointers: bytes, number: int) -> bytes | None:
+        """Expanded. None for one that a large value has to itself."""
+        expanded = expand(self._follow(pointers, number))
+        return expanded if len(expanded) <= BLOCK_BYTES else None
+
+    def block_for(self, key: bytes, kept: "Kept", only_if_likely: bool = False) -> Changes | None:
+        """The one block that could hold the key. `only_if_likely` decodes none whose bytes lack it."""
+        last_keys = self.root.last_keys
+        if (at := bisect_left(last_keys, key)) == len(last_keys):
             return None
-        page = unpack(self._follow(root.pointers, at), IndexPage)
-        return self._decode(expand(self._follow(page.pointers, bisect_left(page.last_keys, key))))
+        page = kept.page(self, at)
+        at = bisect_left(page.last_keys, key)
+        expanded = kept.small_block(self, page.pointers, at) or expand(self._follow(page.pointers, at))
+        return None if only_if_likely and key not in expanded else self._decode(expanded)
 
     def _blocks(self, start: bytes, end: bytes, reverse: bool) -> Iterator[bytes]:
         def children(page: IndexPage) -> range:
             last = min(bisect_left(page.last_keys, end), len(page.last_keys) - 1)
             return range(bisect_left(page.last_keys, start), last + 1)[:: -1 if reverse else 1]
 
-        for page_number in children(self.root):
-            page = unpack(self._follow(self.root.pointers, page_number), IndexPage)
+        for page in map(self.page, children(self.root)):
             for block_number in children(page):
                 yield expand(self._follow(page.pointers, block_number))
 
@@ -182,6 +192,14 @@ class Table:
         if xxh3_128(data).digest() != self.ref.checksum:
             raise damaged(f"{self.path} fails its checksum")
         return data
+
+
+class Kept:
+    """The pages and blocks that gets have used last: about 6 MB and 3 MB of them."""
+
+    def __init__(self) -> None:
+        self.page = lru_cache(1024)(Table.page)
+        self.small_block = lru_cache(512)(Table.small_block)
 
 
 class FilterBuilder:

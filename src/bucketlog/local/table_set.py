@@ -116,7 +116,7 @@ def sweep(folder: Path, current: Callable[[], Collection[str]], make_durable: Ca
     """Delete the sets that are neither current nor locked. False if a lock kept one."""
     clean = True
     for path in entries(folder / SHELVES):
-        if path.name in current():
+        if path.name in current() or not path.is_dir():
             continue
         with disk_errors(path), suppress(FileNotFoundError):
             if (builder_lock := try_lock(path)) is None:

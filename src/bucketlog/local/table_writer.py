@@ -12,13 +12,12 @@ from zstandard import ZstdCompressor
 
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import Stream, concatenate, cut
-from bucketlog.local.table import MAGIC, POINTER, FilterBuilder, IndexPage, Table
+from bucketlog.local.table import BLOCK_BYTES, MAGIC, POINTER, FilterBuilder, IndexPage, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes, content_hash, digest_bytes, record_hash
 
-_BLOCK_BYTES: Final = 32 << 10  # before compression; one larger record gets a block to itself
 _PART_BYTES: Final = 24 << 20  # before compression
 _BUFFER_BYTES: Final = 1 << 20
 _ZSTD_LEVEL: Final = 1  # on blocks this small, level 3 is slower and no smaller
@@ -63,7 +62,7 @@ def _blocks(stream: Stream, block_records: int, hashed: bool) -> Iterator[_Block
 
 def _encode(records: Changes, compressor: ZstdCompressor, hashed: bool) -> Iterator[_Block]:
     keys, packed = records.keys, pack(records)
-    if len(packed) > _BLOCK_BYTES and len(keys) > 1:
+    if len(packed) > BLOCK_BYTES and len(keys) > 1:
         del packed
         yield from _encode(cut(records, 0, len(keys) // 2), compressor, hashed)
         yield from _encode(cut(records, len(keys) // 2, None), compressor, hashed)

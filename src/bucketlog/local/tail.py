@@ -7,9 +7,9 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.local.lazy import lazy
-from bucketlog.local.merge import Stream, concatenate, select
-from bucketlog.protocol.encoding import expanded_size
-from bucketlog.protocol.frames import Frame, key_mark
+from bucketlog.local.merge import Stream, concatenate, cut, merge, select
+from bucketlog.protocol.frames import Frame, attachment_expanded_bytes, key_mark
+from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.records import SYSTEM, Changes, shared_prefix
 
 _FIRST_BATCH_RECORDS: Final = 32
@@ -47,7 +47,8 @@ class Rounds(Struct):
     @property
     def expanded_bytes(self) -> int:
         """About what they take in memory, found without expanding them."""
-        return sum(frame.expanded_bytes for frame in self.frames) + sum(map(expanded_size, self.attachments.values()))
+        attached = sum(map(attachment_expanded_bytes, self.attachments.values()))
+        return attached + sum(frame.expanded_bytes for frame in self.frames)
 
     def changes(self) -> Changes:
         return concatenate(frame.changes(self.attachments) for frame in self.frames)
@@ -58,7 +59,7 @@ class Layer:
 
     def __init__(self, entries: dict[bytes, Versioned]) -> None:
         self.entries = entries
-        self.indexed_count = len(entries)
+        self.indexed_count = self.weight = len(entries)
 
     def find(self, key: bytes) -> Versioned | None:
         return self.entries.get(key)
@@ -67,15 +68,21 @@ class Layer:
     def _keys(self) -> list[bytes]:
         return sorted(self.entries)
 
+    @lazy
+    def _system_keys(self) -> list[bytes]:
+        """Each round scans some of these, which must not cost a sort of a large commit."""
+        return sorted(key for key in self.entries if key >= SYSTEM)
+
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
-        low, high = bisect_left(self._keys, start), bisect_left(self._keys, end)
+        in_order = self._system_keys if start >= SYSTEM else self._keys
+        low, high = bisect_left(in_order, start), bisect_left(in_order, end)
         size = _FIRST_BATCH_RECORDS
         while low < high:
             size = min(2 * size, _BATCH_RECORDS, high - low)
             if reverse:
-                keys, high = self._keys[high - size : high], high - size
+                keys, high = in_order[high - size : high], high - size
             else:
-                keys, low = self._keys[low : low + size], low + size
+                keys, low = in_order[low : low + size], low + size
             entries = list(map(self.entries.__getitem__, keys))
             yield Changes(keys, [entry[0] for entry in entries], [entry[1] for entry in entries])
 
@@ -90,7 +97,7 @@ class LazyLayer:
         # By key: how many of the frames have been searched for it, and its last change in those.
         self._searches: dict[bytes, tuple[int, Versioned | None]] = earlier._searches if earlier else {}
         self._opened: tuple[Frame | None, Changes] = earlier._opened if earlier else (None, Changes())  # the last
-        self._price = _price_of(rounds.frames)
+        self.weight = _price_of(rounds.frames)
 
     @property
     def indexed_count(self) -> int:
@@ -105,7 +112,7 @@ class LazyLayer:
 
     def _affords(self, cost: int) -> bool:
         self.spent += cost
-        return self.spent < self._price
+        return self.spent < self.weight
 
     def find(self, key: bytes) -> Versioned | None:
         rounds = self.contents
@@ -149,7 +156,51 @@ class LazyLayer:
         return self.indexed().stream(start, end, reverse)
 
 
-AnyLayer = Layer | LazyLayer
+class PagedLayer:
+    """A round of one very large commit, read a page at a time. Indexing it would stall every reader for seconds."""
+
+    indexed_count = 0
+
+    def __init__(self, frame: Frame, pages: Pages) -> None:
+        self._frame = frame
+        self._pages = pages
+        self._opened = -1, Changes()  # the last page, with its number
+        self.weight = frame.change_count
+
+    @classmethod
+    def of(cls, frame: Frame, attachments: Mapping[str, bytes]) -> "PagedLayer | None":
+        keys = frame.attachment_keys() if frame.decision_count == 1 else []
+        return cls(frame, pages) if keys and (pages := Pages.in_payload(attachments[keys[0]])) else None
+
+    @lazy
+    def _inline(self) -> Layer:
+        return _index(self._frame.inline_changes())
+
+    def _page(self, number: int) -> Changes:
+        page = self._pages.page(number)
+        return Changes(page.keys, page.values, [self._frame.commit] * len(page.keys))
+
+    def find(self, key: bytes) -> Versioned | None:
+        number, (opened, page) = bisect_left(self._pages.last_keys, key), self._opened
+        if (found := self._inline.find(key)) or number == len(self._pages.last_keys):
+            return found
+        is_one_a_page = len(self._pages.pages) + len(self._inline.entries) >= self._frame.change_count
+        if is_one_a_page and self._pages.last_keys[number] != key:  # the page may hold megabytes
+            return None
+        if number != opened:
+            self._opened = number, (page := self._page(number))
+        at = bisect_left(page.keys, key)
+        return (page.values[at], page.versions[at]) if page.keys[at : at + 1] == [key] else None
+
+    def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
+        last_keys = self._pages.last_keys
+        numbers = range(len(last_keys))[bisect_left(last_keys, start) : bisect_left(last_keys, end) + 1]
+        pages = map(self._page, reversed(numbers) if reverse else numbers)
+        inside = (cut(page, bisect_left(page.keys, start), bisect_left(page.keys, end)) for page in pages)
+        return merge([(page for page in inside if page.keys), self._inline.stream(start, end, reverse)], reverse)
+
+
+AnyLayer = Layer | LazyLayer | PagedLayer
 
 
 def _price_of(frames: list[Frame]) -> int:
@@ -166,8 +217,16 @@ def with_changes(layers: Iterable[AnyLayer], changes: Changes) -> list[AnyLayer]
 
 
 def with_rounds(layers: Iterable[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
-    """Only the top layer is lazy. Each of the rest is over twice the size of the next, so few are ever copied."""
-    stack = list(layers)
+    stack, start = list(layers), 0
+    for at, frame in enumerate(rounds.frames if rounds.attachments else ()):
+        if paged := PagedLayer.of(frame, rounds.attachments):
+            stack = [*_with_lazy(stack, Rounds.of(rounds.frames[start:at], rounds.attachments)), paged]
+            start = at + 1
+    return _with_lazy(stack, Rounds.of(rounds.frames[start:], rounds.attachments) if start else rounds)
+
+
+def _with_lazy(stack: list[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
+    """Each indexed layer is over twice the size of the next, so few are ever copied."""
     if not rounds.frames:
         return stack
     if stack and isinstance(top := stack[-1], LazyLayer):

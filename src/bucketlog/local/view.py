@@ -9,7 +9,7 @@ from bucketlog.local.disk import damaged
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
 from bucketlog.local.state import CopyStatus
-from bucketlog.local.table import Table, Words, passing
+from bucketlog.local.table import Kept, Table, Words, passing
 from bucketlog.local.table_writer import records_digest
 from bucketlog.local.tail import AnyLayer
 from bucketlog.protocol.manifest import total_digest
@@ -28,6 +28,7 @@ class Tables:
         self.parts = parts
         self.runs = runs
         self._firsts = [part.ref.first for part in parts]
+        self._kept = Kept()
         self._fronts: dict[tuple[bytes, bytes, bool], tuple[bytes, bytes]] = {}  # ranges, less their deleted fronts
 
     @property
@@ -54,7 +55,7 @@ class Tables:
         for table in self._candidates(key):
             block = last_blocks.get(table) if last_blocks else None
             if block is None or not block.keys[0] <= key <= block.keys[-1]:
-                if (block := table.block_for(key)) is None:
+                if (block := table.block_for(key, self._kept, last_blocks is None)) is None:
                     continue
                 if last_blocks is not None:
                     last_blocks[table] = block

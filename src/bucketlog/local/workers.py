@@ -8,15 +8,27 @@ import os
 import subprocess
 import sys
 import threading
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Final
 
+from msgspec import Struct
+
 from bucketlog.environment import usable_cores, with_python_path
-from bucketlog.errors import DiskError, Error
+from bucketlog.errors import Corrupt, DiskError, Error
+from bucketlog.local.disk import disk_errors
 from bucketlog.local.merge import Stream
+from bucketlog.protocol.encoding import pack, unpack
 
 _MAX_WORKERS: Final = 8
+_POLL_S: Final = 0.02
+
+
+class _Result(Struct):
+    answer: bytes = b""
+    damage: str = ""
+    disk_error: str = ""
 
 
 class Stopped(Error):
@@ -49,6 +61,52 @@ def start_worker(module: str, path: Path, cleanup: ExitStack, stdout: int | None
     cleanup.enter_context(worker)
     cleanup.callback(worker.kill)
     return worker
+
+
+def in_workers(module: str, folder: Path, jobs: Sequence[bytes], stop: threading.Event) -> list[bytes]:
+    """Gives each job to a worker, through a file in the folder. The module's `_main` must call `serve`."""
+    workers = []
+    with disk_errors(folder), ExitStack() as cleanup:
+        for number, job in enumerate(jobs):
+            path = folder / f"job-{number}"
+            path.write_bytes(job)
+            cleanup.callback(path.unlink)
+            workers.append((start_worker(module, path, cleanup), path))
+        return [_answer(worker, path, stop) for worker, path in workers]
+
+
+def _answer(worker: "subprocess.Popen[bytes]", path: Path, stop: threading.Event) -> bytes:
+    while worker.poll() is None:
+        if stop.wait(_POLL_S):
+            raise Stopped
+    if worker.returncode:
+        raise worker_died(path.parent, worker.returncode)
+    result = unpack(path.read_bytes(), _Result)
+    if result.damage:
+        raise Corrupt(result.damage)
+    if result.disk_error:
+        raise DiskError(result.disk_error)
+    return result.answer
+
+
+def serve(path: Path, work: Callable[[bytes], bytes]) -> None:
+    """The worker's side of `in_workers`."""
+
+    def end_with_parent() -> None:
+        os.read(0, 1)  # nothing is ever sent: this returns when the parent dies
+        os._exit(1)
+
+    threading.Thread(target=end_with_parent, daemon=True).start()
+    give_way()
+    try:
+        result = _Result(work(path.read_bytes()))
+    except Corrupt as error:
+        result = _Result(damage=str(error))
+    except Error as error:
+        result = _Result(disk_error=str(error))
+    with path.open("r+b") as file:  # over the job, which needs no new space on a full disk
+        file.write(pack(result))
+        file.truncate()
 
 
 def worker_died(folder: Path, status: int) -> DiskError:

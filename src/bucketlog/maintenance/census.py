@@ -1,14 +1,14 @@
-"""Estimates how many checkouts and machines are awake, so that together they poll within the store's budget.
+"""Counts the machines that are awake, so that together they poll within the store's budget.
 
-In each period a few awake checkouts, drawn at random, leave a marker whose name says how many it stands for, and
-how many share its machine. The larger the fleet, the smaller the share that is drawn, so the cost does not grow.
-Machines go by the count in the `Polling` record. Checkouts of release 0.1.0 go by `poll_s`, which is kept for them.
+Each keeps one marker in the bucket, whose name gives its expiry, its share of the polls and its awake checkouts. It
+leaves a newer one when those change, if only to say that none is awake. Awake machines, drawn at random, add up the
+markers, and commit the sum if it changes the pace.
 """
 
 import asyncio
 import math
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -16,87 +16,67 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.checkout import Checkout, Polling
+from bucketlog.checkout import Checkout, Polling, share_of_polls
 from bucketlog.errors import Conflict, Error
 from bucketlog.local.disk import Descriptor, try_lock
-from bucketlog.maintenance.maintainer import staggered_s
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, wrap
-from bucketlog.protocol.index import Configure
-from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 
 MARKERS = "census/"
 
-_WINDOW_PERIODS = 2
-_MARKERS_PER_COUNT = 16
-_LEAST_RISE = 1.15
-_CHECKOUTS_AT_FULL_SHARE = 2000
-_SURE_ERRORS = 3.0  # a count that is this many of its standard errors from the record replaces it,
-_LIKELY_ERRORS = 1.5  # and one that is this many moves it halfway
-_OLD_PERIODS = 5  # a record this old may be of a fleet that has shrunk too far to draw a counter
+_CHECKS_A_PERIOD = 20  # so a machine that wakes is counted within this part of one
+_COUNTS_A_CHECK = 2  # by the whole fleet, which costs about $2 a month
+_LEAST_CHANGE = 0.02  # of the pace, that is worth a commit
+_LEAST_OWN_CHANGE = 0.1  # of a machine's share or checkouts, that is worth a marker
 
 
 class _Marker(NamedTuple):
-    time: int
-    weight: int
-    sharers: int  # awake checkouts on its machine
+    expires: int
+    share: float
+    checkouts: int
+    token: str  # a machine keeps it, since a renewal may overlap the marker before
+
+
+class _Note(NamedTuple):
+    """What a machine remembers of its last marker. Times are by its own clock."""
+
+    token: bytes = b""
+    made_at: float = -math.inf
+    until: float = -math.inf
+    share: float = 0.0
+    checkouts: int = 0
 
 
 def _parse(key: str) -> _Marker | None:
-    """None for a name that bucketlog did not make. In one from release 0.1.0 the whole last part is random."""
-    found = re.fullmatch(MARKERS + r"(\d{12})-(\d+)-(?:ffff([0-9a-f]{4})|[0-9a-f]{8})[0-9a-f]{8}", key)
-    return _Marker(int(found[1]), int(found[2]), max(1, int(found[3] or "1", 16))) if found else None
-
-
-class _Count(NamedTuple):
-    checkouts: float
-    machines: float
-    checkouts_error: float
-    machines_error: float
-
-
-def _count(keys: Iterable[str], now: float, periods: int, tuning: Tuning) -> _Count:
-    since = now - periods * tuning.census_period_s
-    markers = [marker for key in keys if (marker := _parse(key)) and since < marker.time <= now + 1]
-    checkouts = [marker.weight / periods for marker in markers]
-    machines = [marker.weight / marker.sharers / periods for marker in markers]
-    return _Count(sum(checkouts), sum(machines), math.hypot(*checkouts), math.hypot(*machines))
+    """None for a name that bucketlog did not make."""
+    found = re.fullmatch(MARKERS + r"(\d{12})-(\d{1,9})-([0-9a-f]{4})([0-9a-f]{12})", key)
+    return _Marker(int(found[1]), int(found[2]) / 100, int(found[3], 16), found[4]) if found else None
 
 
 def is_stale(key: str, now: float, tuning: Tuning) -> bool:
+    """Expired, or dated by a clock that was wrong."""
     marker = _parse(key)
-    return marker is not None and marker.time < now - _WINDOW_PERIODS * tuning.census_period_s
+    return marker is not None and not now < marker.expires < now + 2 * tuning.census_period_s
 
 
-def pace_for(keys: Sequence[str], now: float, tuning: Tuning) -> float:
-    """`poll_s`. It leaves 1 only when sampling error cannot explain the count."""
-    paces = []
-    for periods in range(1, _WINDOW_PERIODS + 1):  # the short window sees a rise first, and the long one is surer
-        awake, _, error, _ = _count(keys, now, periods, tuning)
-        if awake - 3 * error > tuning.fleet_polls_per_s:
-            paces.append(awake if periods == _WINDOW_PERIODS else awake - 2 * error)
-    return max(paces, default=tuning.fleet_polls_per_s) / tuning.fleet_polls_per_s
+def counted(old: Polling, keys: Iterable[str], now: float, tuning: Tuning) -> Polling:
+    newest = {it.token: it for key in sorted(keys) if (it := _parse(key)) and not is_stale(key, now, tuning)}
+    markers = [marker for marker in newest.values() if marker.checkouts]
+    checkouts, shares = sum(marker.checkouts for marker in markers), sum(marker.share for marker in markers)
+    new = replace(old, machines=len(markers), checkouts=checkouts, shares=round(shares, 2), counted_at=now)
+    return new if new.pace_ms(tuning) else Polling(old.budget)
 
 
-def recounted(old: Polling, keys: Sequence[str], now: float, tuning: Tuning) -> Polling | None:
-    """None if the markers give no reason for a commit, as they never do in a fleet that is well within its budget."""
-    short, long = _count(keys, now, 1, tuning), _count(keys, now, _WINDOW_PERIODS, tuning)
-    count = short if short.checkouts - 2 * short.checkouts_error > long.checkouts else long
-    new = replace(old, machines=count.machines, checkouts=count.checkouts, counted_at=now)
-    if not count.machines or old.pace_s(tuning) == new.pace_s(tuning) == tuning.quickest_poll_s:
-        return None
-    changes = new.pace_s(tuning) / old.pace_s(tuning), new.machines / (old.machines or new.machines)
-    errors = max(abs(math.log(change)) for change in changes) * count.machines / count.machines_error
-    if errors > (_SURE_ERRORS if old.machines else _LIKELY_ERRORS):
-        return new
-    is_due = _is_old(old, now, tuning) or (errors > _LIKELY_ERRORS and now - old.counted_at > tuning.census_period_s)
-    halfway = replace(new, machines=(old.machines + new.machines) / 2, checkouts=(old.checkouts + new.checkouts) / 2)
-    return halfway if is_due else None
+def is_worth_a_commit(old: Polling, new: Polling, tuning: Tuning) -> bool:
+    """Never in a fleet that is well within its budget."""
+    is_changed = abs(new.pace_ms(tuning) - old.pace_ms(tuning)) > _LEAST_CHANGE * old.pace_ms(tuning)
+    is_resized = abs(new.machines - old.machines) > 10 * _LEAST_CHANGE * old.machines
+    return is_changed or is_resized or _is_old(old, new.counted_at, tuning)
 
 
 def _is_old(polling: Polling, now: float, tuning: Tuning) -> bool:
-    is_slowed = polling.pace_s(tuning) > tuning.quickest_poll_s
-    return is_slowed and abs(now - polling.counted_at) > _OLD_PERIODS * tuning.census_period_s
+    """It may be of a fleet that has shrunk too far to draw a counter."""
+    return bool(polling.machines) and abs(now - polling.counted_at) > tuning.census_period_s
 
 
 class Census:
@@ -107,83 +87,86 @@ class Census:
         self._env = checkout.env
         self._tuning = checkout.env.tuning
         self._speaks_for_checkout: Descriptor | None = None  # its processes share their polls, so one of them counts
-        self._poll_s = 1.0
-        self._recount_at = math.inf
         self._denials = 0
+        self._own_note = _Note()
 
     async def run(self) -> None:
         """It ends once it is clear that this checkout may not write."""
-        period_s = self._tuning.census_period_s
-        mark_at = self._env.now() + self._env.random.uniform(0, period_s)
+        check_s = self._tuning.census_period_s / _CHECKS_A_PERIOD
+        await asyncio.sleep(self._env.random.uniform(check_s / 3, check_s))  # a brief command is not counted
         try:
             while self._denials < 3:
-                await asyncio.sleep(max(0.001, min(mark_at, self._recount_at) - self._env.now()))
                 try:
-                    self._note_pace()
-                    if self._env.now() >= mark_at:
-                        mark_at = self._env.now() + period_s
-                        await self._mark()
-                    if self._env.now() >= self._recount_at:
-                        await self._recount()
+                    if (checkouts := self._awake_checkouts()) is not None:
+                        has_marked = await self._mark(checkouts)
+                        if checkouts and self._is_drawn(has_marked):
+                            await self._count()
                 except Error as error:
                     logger.debug("could not take the census: %s", error)
+                left_s = self._note().until - self._env.now()
+                await asyncio.sleep(
+                    left_s + self._env.random.uniform(0, check_s / 30) if 0 < left_s < check_s else check_s
+                )
         finally:
             self._speaks_for_checkout = None
 
-    def _note_pace(self) -> None:
-        """Each count changes a slowed pace a little. If none does, the fleet has shrunk too far to draw a counter."""
-        header = self._checkout.health.header
-        if header and header.poll_s != self._poll_s:
-            self._poll_s = header.poll_s
-            self._wait_for_a_count()
+    def _note(self) -> _Note:
+        bulletin = self._checkout.bulletin
+        return max(self._own_note, (bulletin and bulletin.read("census", _Note)) or _Note(), key=lambda it: it.made_at)
 
-    def _wait_for_a_count(self) -> None:
-        period_s = self._tuning.census_period_s
-        self._recount_at = self._env.now() + period_s + staggered_s(self._env, period_s)
-        if self._poll_s == 1:
-            self._recount_at = math.inf
+    def _remember(self, note: _Note) -> None:
+        self._own_note = note
+        if bulletin := self._checkout.bulletin:
+            bulletin.write("census", note)
 
-    async def _recount(self) -> None:
-        self._wait_for_a_count()
-        if self._checkout.health.is_awake:
-            head = await self._checkout.head()
-            if head.index.poll_s == self._poll_s:
-                await self._count_markers(is_recount=True)
-
-    async def _mark(self) -> None:
-        checkout, random = self._checkout, self._env.random
-        if not checkout.health.is_awake:
+    def _awake_checkouts(self) -> int | None:
+        """On this machine. None if another process is to say, or the bucket has trouble enough."""
+        health, bulletin = self._checkout.health, self._checkout.bulletin
+        is_old_format = not (health.header and health.header.origins)  # whose releases would miscount its marker
+        if is_old_format or health.slowdown > 1 or not health.is_awake:
             self._speaks_for_checkout = None
-            return
+            return None if is_old_format or health.slowdown > 1 or (bulletin and bulletin.others_awake()) else 0
         with suppress(OSError):
-            self._speaks_for_checkout = self._speaks_for_checkout or try_lock(
-                checkout.folder / "census.lock", create=True
-            )
-        if not self._speaks_for_checkout or random.randrange(self._tuning.census_one_in):
-            return
-        polling, now = Polling.of(checkout.view()), checkout.client.time()
-        is_old = _is_old(polling, now, self._tuning)
-        thinning = 1 if is_old else math.ceil(max(self._poll_s, polling.checkouts / _CHECKOUTS_AT_FULL_SHARE - 0.5))
-        if random.randrange(thinning):
-            return
-        weight, sharers = self._tuning.census_one_in * thinning, min(checkout.awake_on_machine(), 0xFFFF)
-        key = f"{MARKERS}{int(now):012d}-{weight}-ffff{sharers:04x}{random.randbytes(4).hex()}"
+            lock = self._checkout.folder / "census.lock"
+            self._speaks_for_checkout = self._speaks_for_checkout or try_lock(lock, create=True)
+        return (bulletin.awake_checkouts() if bulletin else 1) if self._speaks_for_checkout else None
+
+    async def _mark(self, checkouts: int) -> bool:
+        checkout, random, now, old = self._checkout, self._env.random, self._env.now(), self._note()
+        period_s, check_s = self._tuning.census_period_s, self._tuning.census_period_s / _CHECKS_A_PERIOD
+        share, left_s = share_of_polls(checkouts, checkout.client.distance_s, self._tuning), old.until - now
+        if 0 < left_s <= period_s:
+            pairs = (share, old.share), (checkouts, old.checkouts)
+            if now - old.made_at < check_s or all(math.isclose(*each, rel_tol=_LEAST_OWN_CHANGE) for each in pairs):
+                return False
+        elif not checkouts:
+            return False
+        # It outlasts the one before, which makes it the newest. A first one is shorter, or all would renew together.
+        least_s = period_s if -check_s < left_s <= 0 else min(period_s, max(left_s + check_s, period_s / 10))
+        lasts_s, token = random.uniform(least_s, period_s), old.token or random.randbytes(6)
+        self._remember(_Note(token, now, now + lasts_s, share, checkouts))
+        expires = int(checkout.client.time() + lasts_s + check_s + 1)  # after its renewal
+        key = f"{MARKERS}{expires:012d}-{round(100 * share)}-{min(checkouts, 0xFFFF):04x}{token.hex()}"
         body = wrap(Kind.CENSUS, checkout.store_id, NO_LINEAGE, b"")
         reply = await checkout.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
         self._denials = 0 if isinstance(reply, Stored) else self._denials + (reply.hint is Hint.DENIED)
-        if isinstance(reply, Stored) and (is_old or not random.randrange(_MARKERS_PER_COUNT)):
-            await self._count_markers(is_recount=False)
+        if not isinstance(reply, Stored):
+            self._remember(old._replace(token=token, made_at=now))
+        return isinstance(reply, Stored)
 
-    async def _count_markers(self, *, is_recount: bool) -> None:
+    def _is_drawn(self, has_marked: bool) -> bool:
+        """Once the last count is old the odds double at each check, since the fleet may be far smaller than it says."""
+        if not ((header := self._checkout.health.header) and header.pace_ms):  # it was too small to be counted
+            return has_marked
+        polling, now = Polling.of(self._checkout.view()), self._checkout.client.time()
+        overdue = _CHECKS_A_PERIOD * (abs(now - polling.counted_at) / self._tuning.census_period_s - 1)
+        return self._env.random.uniform(0, polling.machines) < _COUNTS_A_CHECK * math.pow(2, min(max(0, overdue), 30))
+
+    async def _count(self) -> None:
         checkout = self._checkout
         keys, now = [entry.key for entry in await checkout.client.listing(MARKERS)], checkout.client.time()
-        poll_s = pace_for(keys, now, self._tuning)
-        self._note_pace()
-        if is_recount and poll_s > 1:
-            poll_s += self._env.random.uniform(0, 0.001)  # so that the others see that it was counted
-        if poll_s > self._poll_s * _LEAST_RISE or (is_recount and poll_s != self._poll_s):
-            await checkout.commit(Request(edit=Configure(poll_s=poll_s)))
-        if new := recounted(Polling.of(view := checkout.view()), keys, now, self._tuning):
-            with suppress(Conflict):  # another has just counted
-                await checkout.commit(new.replacing(view, f"About {new.machines:,.0f} machines are awake"))
-        await checkout.client.delete([key for key in keys if is_stale(key, now, self._tuning)])
+        old = Polling.of(view := checkout.view())
+        with suppress(Conflict):  # another has just counted
+            if is_worth_a_commit(old, new := counted(old, keys, now, self._tuning), self._tuning):
+                await checkout.commit(new.replacing(view, f"{new.machines or 'Few'} machines are awake"))
+            await checkout.client.delete([key for key in keys if is_stale(key, now, self._tuning)])

@@ -23,9 +23,10 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
     clock, tuning = checkout.client.clock, checkout.env.tuning
     now = clock.time()
-    spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning))
+    is_crowded = head.header().is_crowded(now, tuning)
+    spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
     merge_factor = 1 if is_sealer else _OVERDUE if only_overdue else 2
-    only_overdue = only_overdue or head.header().is_crowded(now, tuning)
+    only_overdue = only_overdue or is_crowded
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
         Chore.SNAPSHOT: _is_snapshot_due(head, now, tuning, only_overdue),

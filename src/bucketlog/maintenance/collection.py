@@ -9,7 +9,6 @@ import math
 import re
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
-from datetime import datetime
 
 from msgspec.structs import replace
 
@@ -20,13 +19,15 @@ from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnkno
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
-from bucketlog.maintenance import census
+from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import plan_floor, time_to_age_by
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, RaiseFloor, SnapshotRef
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.segments import oldest_attachment
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
@@ -34,6 +35,7 @@ from bucketlog.transfer.workspace import sweep_workspaces
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
+_YOUNGEST_DROPPED_S = 4.0  # a running writer has read its round by then, with the sums that no receipt may hold
 
 
 async def collect(
@@ -95,7 +97,10 @@ class _Collector:
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
         if self._drops_history:
-            await _let_go(checkout, self._before, self._oldest.position.round)
+            await _let_go(checkout, self._before, self._oldest.position)
+        swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
+        if swept.writes.keys:
+            await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
         await self._change_history(is_asked_for)
         if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
@@ -118,7 +123,7 @@ class _Collector:
             await self._commit(Request(message=f"gc: {', and '.join(news)}"))
             self.done.append("was announced in the log")
         if self._changes_setting:
-            await self._commit(Request(edit=Configure(history_s=self._history_s)))
+            await self._commit(Request(edit=Configure(history_s=float(self._history_s))))
             self.done.append(f"set the store to keep {span} of history")
         await self._commit(Request(edit=self._floor))
         if self._drops_history:
@@ -186,38 +191,39 @@ async def _leftovers(client: BucketClient, head: Head, history_s: float) -> list
     """Objects that the log never refers to. Deleting one too soon would cost only a retry."""
     tuning, now = client.env.tuning, client.time()
 
-    def age_s(entry: Listed) -> float:
-        return now - datetime.fromisoformat(entry.modified).timestamp()
-
     def is_dead_post(entry: Listed) -> bool:
         if (round := names.round_of(entry.key)) is None:
             return False
-        is_past = round + tuning.window_rounds <= head.position.round or round < head.index.history_round
-        return is_past or age_s(entry) > tuning.proposal_lifetime_s
+        earliest = window_of(names.first_id_of_post(entry.key) or b"").start  # its own round may be yet to come
+        is_past = round + tuning.window_rounds <= head.position.round or earliest <= head.index.history_round
+        return is_past or now - entry.modified > tuning.proposal_lifetime_s
 
     probes = [entry for entry in await client.listing(names.PROBES) if _OWN_PROBE.fullmatch(entry.key)]
-    found = [entry for entry in probes if age_s(entry) > _PROBE_LIFETIME_S]
+    found = [entry for entry in probes if now - entry.modified > _PROBE_LIFETIME_S]
     found += [entry for entry in await client.listing(census.MARKERS) if census.is_stale(entry.key, now, tuning)]
     inbox = await client.listing(names.INBOX)
     bell_s = min(tuning.proposal_lifetime_s, history_s) or -math.inf  # it holds a copy of a post
-    found += [entry for entry in inbox if entry.key == names.BELL and age_s(entry) > bell_s]
+    found += [entry for entry in inbox if entry.key == names.BELL and now - entry.modified > bell_s]
     posts = [entry for entry in inbox if is_dead_post(entry)]
     # Deletes count against the bucket's write limit, so in a burst they wait, unless it never ends.
     spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) else -math.inf
-    return found + [post for post in posts if age_s(post) > spared_s]
+    return found + [post for post in posts if now - post.modified > spared_s]
 
 
-async def _let_go(checkout: Checkout, head: Head, through: int) -> None:
+async def _let_go(checkout: Checkout, head: Head, last: Position) -> None:
     """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
     chains: list[bytes] = []
+    receipts, room = list[Receipt](), MOST_RECEIPT_BYTES
     with suppress(Missing, Corrupt, HistoryGone):  # dropping history is also how damage is got rid of
         async with aclosing(
-            Archive(checkout, head, keeps=False).rounds(0, through, Wanted(), backwards=True)
+            Archive(checkout, head, keeps=False).rounds(0, last.round, Wanted(), backwards=True)
         ) as frames:
             async for frame in frames:
                 chains[-1:] = frame.chain, frame.previous
+                if room > 0:
+                    receipts.append(Receipt.of(frame))
+                    room -= receipts[-1].size
     if chains:
-        await extend_trail(checkout.client, checkout.store_id, Stretch.ending_at(through, chains[::-1]))
-    recent_s = checkout.env.tuning.inline_recent_s + head.index.poll_s - 1
-    if times := [frame.time for frame in head.frames if frame.round <= through]:
-        await asyncio.sleep(min(recent_s, times[-1] + recent_s - checkout.client.time()))
+        await extend_trail(checkout.client, checkout.store_id, Stretch.ending_at(last.round, chains[::-1]), receipts)
+    recent_s = _YOUNGEST_DROPPED_S + head.pace_ms / 1000
+    await asyncio.sleep(min(recent_s, last.time + recent_s - checkout.client.time()))

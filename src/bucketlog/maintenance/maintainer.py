@@ -37,7 +37,7 @@ class Maintainer:
         self._checkout = checkout
         self._env = checkout.env
         self._tuning = checkout.env.tuning
-        self._head: Head | None = None  # the newest that was read whole
+        self._head: Head | None = None  # the newest whose index was read
         self._looked_at: Position | None = None
         self._look_after = self._env.random.uniform(1, 4)  # segments' worth of log
         self._served_segment = ""
@@ -48,7 +48,7 @@ class Maintainer:
     async def run(self) -> None:
         retry = Retry(self._env)
         while True:
-            await asyncio.sleep(self._tuning.upkeep_check_s)
+            await self._checkout.rest(self._tuning.upkeep_check_s)
             try:
                 if await self._step():
                     retry.reset()
@@ -74,17 +74,17 @@ class Maintainer:
             self._act_at = None
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
             self._wait_for_others(is_due)
-        elif now >= self._act_at:
+        elif now >= self._act_at and not (health.is_awake and health.is_behind):  # with no room on its link
             self._act_at = None
             if is_due and self._waits_for_generation is not None:
                 return await self._keep_up()
             if not health.header.is_crowded(self._checkout.client.time(), self._tuning):
-                self._head = await self._checkout.head()
+                self._head = await self._checkout.head(only_index=True)
                 self._looked_at = self._head.position
         return False
 
     def _has_moved_far(self, before: Position, now: Position) -> bool:
-        """Polls read only the front of `head`, which does not show what is due."""
+        """Polls read only the end of `head`, which does not show what is due."""
         segments = (now.log_bytes - before.log_bytes) / self._tuning.seal_bytes
         is_large_fleet = self._checkout.health.pace_s > self._tuning.quickest_poll_s  # a few of it are enough to look
         look_after = self._look_after**_LARGE_FLEET_POWER if is_large_fleet else self._look_after
@@ -106,7 +106,10 @@ class Maintainer:
     async def _keep_up(self) -> bool:
         generation = self._holder()
         await self._checkout.require_home()
-        if not self._checkout.health.swapped_round:
+        if not self._checkout.health.swapped_round:  # a whole fleet sees a chore fall due, but not that it was done
+            self._head = await self._checkout.head(only_index=True)
+            if not due_chores(self._checkout, self._head, is_sealer=False):
+                return False
             await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
         done = await keep_up(self._checkout)
         self._head = self._checkout.health.head or self._head

@@ -23,11 +23,12 @@ _FULL_SEGMENTS = 128  # beyond this many, segments grow larger instead
 _LARGEST_GROWTH = 8
 
 
-def plan_merges(index: Index, tuning: Tuning) -> list[list[SegmentRef]]:
+def plan_merges(index: Index, tuning: Tuning, is_crowded: bool = False) -> list[list[SegmentRef]]:
     """Runs of segments to merge, newest first. None crosses a snapshot, where restores start and history ends."""
     total_bytes = sum(segment.size for segment in index.segments)
     most_bytes = tuning.merge_most_bytes
     most_bytes = min(max(most_bytes, total_bytes // _FULL_SEGMENTS), most_bytes * _LARGEST_GROWTH)
+    most_bytes //= _SIZE_PER_DEPTH if is_crowded else 1  # so that they are merged again, and outlined then
     barriers = [snapshot.position.round for snapshot in index.snapshots]
     runs: list[list[SegmentRef]] = []
     depth_bytes = room_bytes = 0
@@ -46,7 +47,9 @@ def plan_merges(index: Index, tuning: Tuning) -> list[list[SegmentRef]]:
 
 async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence] = ()) -> None:
     """The edits go in together, so that they share a round."""
-    edits = [await upload_merged(checkout, head, run) for run in plan_merges(head.index, checkout.env.tuning)]
+    is_crowded = head.header().is_crowded(checkout.client.time(), checkout.env.tuning)
+    runs = plan_merges(head.index, checkout.env.tuning, is_crowded)
+    edits = [await upload_merged(checkout, head, run, is_crowded) for run in runs]
 
     async def propose(edit: MergeSegments) -> None:
         with suppress(Conflict):  # someone else has merged or dropped them
@@ -55,7 +58,9 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
     await in_lanes(edits, propose)
 
 
-async def upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRef]) -> MergeSegments:
+async def upload_merged(
+    checkout: Checkout, head: Head, run: Sequence[SegmentRef], is_crowded: bool = False
+) -> MergeSegments:
     """Without any rounds from before the history."""
     env, store_id = checkout.env, checkout.store_id
     read: dict[str, list[Frame]] = {}
@@ -74,7 +79,8 @@ async def upload_merged(checkout: Checkout, head: Head, run: Sequence[SegmentRef
 
     merged, data = await env.offload(encode)
     await checkout.client.create(key, data)
-    if merged.size >= env.tuning.outlined_bytes:
+    # An outline decodes every record, which would hold up the combiner of a crowd.
+    if not is_crowded and merged.size >= env.tuning.outlined_bytes:
         outline = await env.offload(lambda: encode_outline(merged, store_id, frames))
         await checkout.client.create(names.outline_of(key), outline)
     return MergeSegments(merged)

@@ -70,7 +70,7 @@ def require_value_limits(value: object, encoded: bytes, of: str) -> bytes:
     return encoded
 
 
-def parse_json(text: str | bytes, what: str) -> Any:
+def parse_json(text: str | bytes, what: str, *, may_quote: bool = True) -> Any:
     data = text.encode() if isinstance(text, str) else text
     try:
         return decode_input(data)
@@ -79,17 +79,17 @@ def parse_json(text: str | bytes, what: str) -> Any:
     except RecursionError:
         raise _too_deep(what) from None
     except ValueError as error:
-        raise InvalidInput(f"{what} is not JSON: {_located(error, data)}.") from None
+        raise InvalidInput(f"{what} is not JSON: {_located(error, data, may_quote)}.") from None
 
 
-def _located(error: ValueError, data: bytes) -> str:
+def _located(error: ValueError, data: bytes, may_quote: bool) -> str:
     """People count lines, and the parser counts bytes."""
     reason, _, byte = str(error).removeprefix("JSON is malformed: ").removesuffix(")").partition(" (byte ")
     if not byte.isdecimal():
         return str(error)
     line = data.count(b"\n", 0, at := int(byte)) + 1
     excerpt = data[at : at + 30].partition(b"\n")[0].decode(errors="ignore")
-    return f"{reason} in line {line}" + (f", at {excerpt!r}" if excerpt else "")
+    return f"{reason} in line {line}" + (f", at {excerpt!r}" if excerpt and may_quote else "")
 
 
 def build_request(
@@ -119,14 +119,14 @@ def build_request(
             break
     writes.keys += deleted
     writes.values += [None] * len(deleted)
-    adds, patches = _amounts(add), [(encode_key(key), encode_value(fields, key)) for key, fields in patch.items()]
+    adds, patches = _amounts(add), [(encode_key(key), encode_patch(key, fields)) for key, fields in patch.items()]
     if adds or patches or (put and deleted):
         _require_distinct(writes.keys + [key for key, _ in adds + patches])
     require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
     request = Request(writes, expect=expectations, adds=adds, message=message, patches=patches, prefixes=prefixes)
     request.at_least, request.at_most = _amounts(at_least), _amounts(at_most)
-    require_commit_size(0, request.size())
+    require_commit_size(0, size + request.operand_size())
     return request
 
 
@@ -182,13 +182,13 @@ def require_commit_number(number: object, what: str) -> int:
 
 
 def _mapping(argument: object, name: str) -> Mapping[str, Any]:
-    if not isinstance(argument, Mapping | None):
+    if argument is not None and not isinstance(argument, (dict, Mapping)):  # an abstract class is slow to test for
         raise InvalidInput(f"`{name}` must be an object, or dict, by key.")
     return argument or {}
 
 
 def _list(argument: object, name: str, of: str) -> Iterable[Any]:
-    if isinstance(argument, str | bytes | Mapping) or not isinstance(argument, Iterable | None):
+    if argument is not None and (isinstance(argument, str | bytes | Mapping) or not isinstance(argument, Iterable)):
         raise InvalidInput(f"`{name}` must be a list of {of}.")
     return argument or ()
 
@@ -201,6 +201,16 @@ def encode_amount(key: str, amount: object) -> bytes:
     if not (is_number(amount) or isinstance(amount, Decimal)):
         raise InvalidInput(f"Only a number can be added to {key!r}, or bound it, not {type(amount).__name__}.")
     return encode_value(amount, key)
+
+
+def encode_patch(key: str, fields: object) -> bytes:
+    """RFC 7386 lets anything else replace the whole record, but that is more often a failed query than a wish."""
+    if not (encoded := encode_value(fields, key)).startswith(b"{"):
+        raise InvalidInput(
+            f"The patch of {key!r} must be a JSON object, not {encoded[:40].decode(errors='ignore')}. "
+            "Nothing was written. To replace the record, use `put`."
+        )
+    return encoded
 
 
 def _require_distinct(keys: list[bytes]) -> None:

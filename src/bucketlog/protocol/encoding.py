@@ -13,14 +13,16 @@ from bucketlog.errors import Corrupt, Error, InvalidInput
 
 T = TypeVar("T")
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 NO_LINEAGE: Final = bytes(8)
 MAX_EXPANDED_BYTES: Final = 256 << 20
 
 _MAGIC: Final = b"BKLG"
 _CHECKSUM_BYTES: Final = 16
+_DENSE_BYTES: Final = range(4 << 10, 512 << 10)  # less would not pay for the blocks, and more would hold up a round
 _HEADER: Final = struct.Struct("<4sBB16s8sI")  # magic, format version, kind, store id, lineage, payload size
-ENVELOPE_BYTES: Final = _HEADER.size + _CHECKSUM_BYTES
+PAYLOAD_AT: Final = _HEADER.size
+ENVELOPE_BYTES: Final = PAYLOAD_AT + _CHECKSUM_BYTES
 
 
 class Kind(enum.IntEnum):
@@ -36,21 +38,18 @@ class Kind(enum.IntEnum):
     OUTLINE = 10
     BACKUP = 11
     CLOSED = 12
-
-
-# A reader of format 1 would take a backup or a closed place for a live store, or for one to recover.
-_VERSIONS: Final[dict[int, int]] = {Kind.BACKUP: 2, Kind.CLOSED: 2}
+    ANSWER = 13
 
 
 class Envelope(msgspec.Struct, frozen=True):
     store_id: bytes
     lineage: bytes
     payload: bytes
+    version: int
 
 
-def wrap(kind: Kind, store_id: bytes, lineage: bytes, payload: bytes) -> bytes:
-    version = _VERSIONS.get(kind, FORMAT_VERSION)
-    covered = _HEADER.pack(_MAGIC, version, kind, store_id, lineage, len(payload)) + payload
+def wrap(kind: Kind, store_id: bytes, lineage: bytes, payload: bytes, version: int = 0) -> bytes:
+    covered = _HEADER.pack(_MAGIC, version or FORMAT_VERSION, kind, store_id, lineage, len(payload)) + payload
     return covered + xxh3_128_digest(covered)
 
 
@@ -68,11 +67,11 @@ def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     end = _HEADER.size + size
     if xxh3_128_digest(memoryview(data)[:end]) != data[end : end + _CHECKSUM_BYTES]:
         raise Corrupt(f"the {name} fails its checksum")
-    if version != _VERSIONS.get(found_kind, FORMAT_VERSION):
+    if not 1 <= version <= FORMAT_VERSION:
         raise Error(f"this store uses format {version}, and this bucketlog reads {FORMAT_VERSION}. Upgrade bucketlog.")
     if found_kind != kind:
         raise Corrupt(f"the object is not a {name}")
-    return Envelope(store_id, lineage, data[_HEADER.size : end])
+    return Envelope(store_id, lineage, data[_HEADER.size : end], version)
 
 
 def unwrap(kind: Kind, store_id: bytes, data: bytes) -> bytes:
@@ -100,6 +99,8 @@ class _Contexts(threading.local):
 
     def __init__(self) -> None:
         self.compressor = zstandard.ZstdCompressor(level=3)
+        dense = zstandard.ZstdCompressionParameters.from_level(7, source_size=128 << 10, min_match=6)
+        self.dense_compressor = zstandard.ZstdCompressor(compression_params=dense)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
@@ -110,6 +111,15 @@ def compress(data: bytes) -> bytes:
     if len(data) > MAX_EXPANDED_BYTES:  # nobody could read past it
         raise InvalidInput(f"The changes come to over {MAX_EXPANDED_BYTES >> 20} MiB. Split them, or use `import`.")
     return _contexts.compressor.compress(data)
+
+
+def compress_columns(*columns: bytes) -> bytes:
+    """Like `compress` of them all, a sixth smaller and three times slower. Each gets a block, with its own codes."""
+    if (size := sum(map(len, columns))) not in _DENSE_BYTES:
+        return compress(b"".join(columns))
+    stream = _contexts.dense_compressor.compressobj(size)
+    blocks = [stream.compress(column) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for column in columns]
+    return b"".join(blocks) + stream.flush()
 
 
 def expanded_size(data: bytes) -> int:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.protocol.frames import Draft, Verdict
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.judge import Judge, RecentRounds, derive
+from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds, derive
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
@@ -29,6 +29,7 @@ class Forejudgement:
         self._uploaded = dict(zip(uploaded.keys, uploaded.values, strict=True))
         self._outline = AttachmentOutline.of(uploaded) if request.attachment else None
         self._expect = dict(request.expect)
+        self._prefixes = Prefixes(request.prefixes)
         self._operands = [dict(each) for each in (request.adds, request.patches, request.at_least, request.at_most)]
         keys = sorted(set(self._uploaded).union(self._expect, *self._operands))
         found = {key: entry for key, entry in zip(keys, get_many(keys), strict=True) if entry}
@@ -52,13 +53,13 @@ class Forejudgement:
         """What `Judge.build` would give for this proposal alone."""
         if (request := proposal.request) is None:
             return Judge(state, at).build([proposal], recent, index, {})
-        changed, prefixes = sorted(self._changed), tuple(request.prefixes)
+        changed = sorted(self._changed)
         keys = sorted(self._open.union(changed))
         adds, patches, at_least, at_most = ([(key, by[key]) for key in keys if key in by] for by in self._operands)
         broken = self._broken or next((check for check in request.ranges if _meets(check, changed)), None)
         uploaded = [key for key in keys if key in self._uploaded]
         spoken_for = {*uploaded, *request.writes.keys}
-        under = [key for key in changed if key.startswith(prefixes) and key not in self._derived]
+        under = [key for key in changed if self._prefixes.over(key) and key not in self._derived]
         arrivals = [key for key in under if key not in spoken_for and state.get(key)]
         rest = replace(
             request,
@@ -69,6 +70,7 @@ class Forejudgement:
             patches=patches,
             at_least=at_least,
             at_most=at_most,
+            prefixes=sorted(set(filter(None, map(self._prefixes.over, keys)))),
         )
         attached = {request.attachment: Writes(uploaded, [self._uploaded[key] for key in uploaded])}
         draft, index = Judge(_Unscanned(state), at).build([replace(proposal, request=rest)], recent, index, attached)

@@ -1,13 +1,13 @@
 """A frame is one round of the log: its decisions and its changes, checksummed and chained to the round before.
 
-Ids and verdicts lie uncompressed ahead of the body, and a short hash of each key after it. So a follower stores
-a frame, a writer finds its answer in one, and a reader passes over most, without decoding any record.
+Ids and verdicts lie uncompressed ahead of the body, and in a small round a short hash of each key after it. So a
+follower stores a frame, a writer finds its answer in one, and a reader passes over most, without decoding any record.
 """
 
 import enum
 import struct
 from bisect import bisect_left
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from hashlib import sha256
 from itertools import repeat
@@ -17,8 +17,19 @@ from msgspec import Raw, Struct, field
 from xxhash import xxh32_digest
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol.encoding import Kind, compress, expand, expanded_size, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import (
+    Kind,
+    compress,
+    compress_columns,
+    expand,
+    expanded_size,
+    pack,
+    unpack,
+    unwrap,
+    wrap,
+)
 from bucketlog.protocol.outlines import AttachmentOutline
+from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
 
@@ -30,7 +41,11 @@ _RESET: Final = 1
 _HAS_ATTACHMENTS: Final = 2
 _MARKED: Final = 4  # the body holds every change, and the frame ends with a `key_mark` for each
 _NO_SYSTEM_KEYS: Final = 8
+_CARRIES_ALL: Final = 16
+_SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
+_HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
+_MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
 _TYPICAL_CHANGE_BYTES: Final = 64
 
 
@@ -44,6 +59,9 @@ class Verdict(enum.IntEnum):
     CANCELLED = 6
     TOO_LATE = 7  # past its own last round
     COLLECTED = 8  # it refers to an object that collection may have deleted
+    TOO_COSTLY = 9  # to judge beside others: its writer must judge it ahead
+    MALFORMED = 10
+    ANNOUNCED = 11  # it only names an attachment or manifest that is about to be proposed
 
 
 class Note(Struct, array_like=True, gc=False, omit_defaults=True):
@@ -100,8 +118,18 @@ class Frame(Struct, frozen=True, gc=False):
         return bool(self.flags & _RESET)
 
     @property
+    def needs_snapshot(self) -> bool:
+        """A reset that carries all that it changes can also be applied like any other round."""
+        return self.flags & (_RESET | _CARRIES_ALL) == _RESET
+
+    @property
     def has_attachments(self) -> bool:
         return bool(self.flags & _HAS_ATTACHMENTS)
+
+    @property
+    def start(self) -> int:
+        """Where it begins in the log's bytes."""
+        return self.log_bytes - self.size
 
     def position(self, store_id: bytes) -> Position:
         return Position(
@@ -112,26 +140,50 @@ class Frame(Struct, frozen=True, gc=False):
         return self.previous == before.chain and self.round == before.round + 1
 
     @property
+    def _id_stride(self) -> int:
+        return _HALF if self.flags & _SPLIT_IDS else ID_BYTES
+
+    @property
+    def _ids_end(self) -> int:
+        return _PREFIX.size + self.decision_count * self._id_stride
+
+    @property
     def _verdicts_at(self) -> int:
-        return _PREFIX.size + self.decision_count * ID_BYTES
+        if not self.flags & _SPLIT_IDS:
+            return self._ids_end
+        count_at = self._ids_end + self.decision_count
+        return count_at + 1 + _HALF * int.from_bytes(self.data[count_at : count_at + 1])
+
+    def _ids(self, numbers: Iterable[int]) -> list[bytes]:
+        data, start, end = self.data, _PREFIX.size, self._ids_end
+        if not self.flags & _SPLIT_IDS:
+            return [data[start + n * ID_BYTES : start + (n + 1) * ID_BYTES] for n in numbers]
+        firsts = [data[at : at + _HALF] for at in range(end + self.decision_count + 1, self._verdicts_at, _HALF)]
+        try:
+            return [firsts[data[end + n]] + data[start + n * _HALF : start + (n + 1) * _HALF] for n in numbers]
+        except IndexError:
+            raise Corrupt(f"round {self.round} has an id with no first half") from None
 
     def ids(self) -> list[bytes]:
-        return [self.data[at : at + ID_BYTES] for at in range(_PREFIX.size, self._verdicts_at, ID_BYTES)]
+        return self._ids(range(self.decision_count))
+
+    def id_bytes(self) -> bytes:
+        """They include the random half of each id."""
+        return self.data[_PREFIX.size : self._ids_end]
 
     def verdicts(self) -> bytes:
         return self.data[self._verdicts_at : self._verdicts_at + self.decision_count]
 
     def decision_on(self, id: bytes) -> Decision | None:
-        at = _PREFIX.size - 1
-        while (at := self.data.find(id, at + 1, self._verdicts_at)) >= 0:
-            number, misaligned = divmod(at - _PREFIX.size, ID_BYTES)
-            if not misaligned:
+        at, stride = _PREFIX.size - 1, self._id_stride
+        while (at := self.data.find(id[-stride:], at + 1, self._ids_end)) >= 0:
+            if self._ids([number := (at - _PREFIX.size) // stride]) == [id]:
                 verdicts = self.verdicts()
                 if verdicts[number] >= len(Verdict):
                     raise Corrupt(f"round {self.round} has a verdict of no known kind")
                 verdict = Verdict(verdicts[number])
                 commit = self.commit - verdicts.count(Verdict.COMMITTED, number + 1)
-                key = self.notes()[number].key if verdict > Verdict.EDITED else None
+                key = _note_keys(self)[number] if verdict > Verdict.EDITED else None
                 return Decision(id, verdict, commit, self.lineage, self.round, key)
         return None
 
@@ -143,15 +195,15 @@ class Frame(Struct, frozen=True, gc=False):
         return self.data[self._verdicts_at + self.decision_count : self._marks_at]
 
     def _body(self) -> _Body:
-        return unpack(expand(self._compressed_body()), _Body)
+        return unpack(_expanded_body(self), _Body)
 
     @property
     def expanded_bytes(self) -> int:
         return expanded_size(self._compressed_body())
 
     def may_change(self, mark: bytes) -> bool:
-        """False if it certainly leaves alone the key with this `key_mark`."""
-        return not self.flags & _MARKED or self.data.find(mark, self.size - self.change_count * _MARK_BYTES) >= 0
+        """False if it certainly leaves alone the key with this `key_mark`. It expands nothing."""
+        return not self.flags & _MARKED or self.data.find(mark, self._marks_at) >= 0
 
     @property
     def may_change_system(self) -> bool:
@@ -159,7 +211,7 @@ class Frame(Struct, frozen=True, gc=False):
 
     def may_change_under(self, prefix: bytes) -> bool:
         """False if it certainly leaves alone the keys with this prefix. It opens no attachment."""
-        return prefix in expand(self._compressed_body()) or (self.has_attachments and self._may_attach_under(prefix))
+        return prefix in _expanded_body(self) or (self.has_attachments and self._may_attach_under(prefix))
 
     def _may_attach_under(self, prefix: bytes) -> bool:
         outlines = [note.outline for _, note in self.commit_notes() if note.attachment]
@@ -190,8 +242,15 @@ class Frame(Struct, frozen=True, gc=False):
         notes = [note for note, verdict in zip(self.notes(), self.verdicts(), strict=True) if not verdict]
         return list(enumerate(notes, self.commit - len(notes) + 1))
 
-    def inline_keys(self) -> list[bytes]:
-        return self._body().changes.keys
+    def announced(self) -> list[str]:
+        """The attachments that it says are coming."""
+        decided = zip(self.notes(), self.verdicts(), strict=True) if Verdict.ANNOUNCED in self.verdicts() else ()
+        return [
+            note.key.decode(errors="replace") for note, verdict in decided if verdict == Verdict.ANNOUNCED and note.key
+        ]
+
+    def inline_changes(self) -> Changes:
+        return self._body().changes
 
     def attachment_keys(self) -> list[str]:
         if not self.has_attachments:
@@ -213,6 +272,16 @@ class Frame(Struct, frozen=True, gc=False):
                 merged.extend(writes.keys, writes.values, repeat(commit, len(writes.keys)))
         merged.extend(inline.keys[done:], inline.values[done:], inline.versions[done:])
         return merged
+
+
+@lru_cache(maxsize=1)  # a reader first asks whether it is worth decoding
+def _expanded_body(frame: Frame) -> bytes:
+    return expand(frame._compressed_body())
+
+
+@lru_cache(maxsize=1)  # one process may have a thousand refusals in the round
+def _note_keys(frame: Frame) -> list[bytes | None]:
+    return [note.key for note in frame.notes()]
 
 
 @lru_cache(maxsize=1)  # one process may have a thousand commits in the round
@@ -239,6 +308,7 @@ class Draft(Struct):
     changes: Changes = field(default_factory=Changes)
     attached_changes: int = 0
     carried: Changes | None = None  # not None in a reset
+    carries_all: bool = False
 
     def decide(self, id: bytes, verdict: Verdict, note: Note) -> None:
         self.ids.append(id)
@@ -248,18 +318,35 @@ class Draft(Struct):
 
     def frame(self, after: Position, time: float) -> Frame:
         carried = self.carried or Changes()
-        body = compress(pack(_Body(Raw(pack(self.notes)), self.changes, carried)))
-        rest = b"".join(self.ids) + bytes(self.verdicts) + body
+        body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
+        flags |= _CARRIES_ALL * self.carries_all
         if not flags:
-            flags = _MARKED | _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
-            rest += b"".join(map(key_mark, self.changes.keys))
+            flags = _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
+            if len(self.changes.keys) <= _MOST_MARKS:
+                flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
+        split = _split(self.ids)
+        flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)
         count = len(self.changes.keys) + len(carried.keys) + self.attached_changes
         place = (after.round + 1, self.commit, after.log_bytes + size, max(time, after.time))
         prefix = _PREFIX.pack(b"", size, after.chain, self.lineage, self.digest, *place, count, len(self.ids), flags)
         covered = prefix[_CHAIN_BYTES:] + rest
         return decode_frame(sha256(covered).digest()[:_CHAIN_BYTES] + covered)
+
+
+def _columns(changes: Changes) -> list[bytes]:
+    """Together they are `pack(changes)`: 0x93 begins an array of three."""
+    return [b"\x93" + pack(changes.keys), pack(changes.values), pack(changes.versions)]
+
+
+def _split(ids: Sequence[bytes]) -> bytes | None:
+    """None if that would save nothing."""
+    places: dict[bytes, int] = {}
+    picks = [places.setdefault(id[:_HALF], len(places)) for id in ids]
+    if len(places) > 255 or 1 + len(ids) >= _HALF * (len(ids) - len(places)):
+        return None
+    return b"".join([*(id[_HALF:] for id in ids), bytes([*picks, len(places)]), *places])
 
 
 def whole_frames(data: bytes, start: int, end: int) -> Iterator[Frame]:
@@ -299,8 +386,8 @@ def require_chained(frames: Sequence[Frame]) -> None:
         raise Corrupt("rounds of the log do not follow one another")
 
 
-def encode_attachment(writes: Writes, at: Position) -> bytes:
-    return wrap(Kind.ATTACHMENT, at.store_id, at.lineage, compress(pack(writes)))
+def encode_attachment(writes: Writes, at: Position, *, paged: bool = False) -> bytes:
+    return wrap(Kind.ATTACHMENT, at.store_id, at.lineage, pack(Pages.of(writes)) if paged else compress(pack(writes)))
 
 
 def attachment_payload(store_id: bytes, data: bytes) -> bytes:
@@ -308,4 +395,8 @@ def attachment_payload(store_id: bytes, data: bytes) -> bytes:
 
 
 def attachment_writes(payload: bytes) -> Writes:
-    return unpack(expand(payload), Writes)
+    return pages.whole() if (pages := Pages.in_payload(payload)) else unpack(expand(payload), Writes)
+
+
+def attachment_expanded_bytes(payload: bytes) -> int:
+    return pages.expanded_bytes if (pages := Pages.in_payload(payload)) else expanded_size(payload)

@@ -1,50 +1,71 @@
-"""`head`, the one object that orders anything: a header, the newest frames (newest first), and the index.
+"""`head`, the one object that orders anything: a header, the index, the newest frames (oldest first), and a trailer.
 
-Any leading range of it can be checked by itself, so a poll reads only as much as it lacks.
+Byte n of the log lies at byte n - origin of the object. So a poll asks for everything from its own offset, and gets
+just the rounds that it lacks, with a trailer that stands in for the header. The origin moves now and then, to drop
+old rounds, and each trailer says where it will move next.
 """
 
 from itertools import takewhile
+from typing import Final
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
+from xxhash import xxh3_64_digest
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, pack, unpack, unwrap, unwrap_first, wrap
-from bucketlog.protocol.frames import Frame, require_chained, whole_frames
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, Kind, pack, unpack, unwrap_first, wrap
+from bucketlog.protocol.frames import Draft, Frame, Note, Verdict, decode_frames
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
-from bucketlog.protocol.places import plain_head
+from bucketlog.protocol.places import Home, plain_head
 from bucketlog.protocol.position import Position
 from bucketlog.tuning import Tuning
 
-# More than S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
-_MOST_ROUNDS_PER_S = 16
+# About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
+_MOST_ROUNDS_PER_S: Final = 14
+HEADER_ROOM: Final = 288  # for the longest header, in its envelope
+_TRAILER_END: Final = 9  # its checksum and its length
+_QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
+
+Origins = tuple[int, int]  # where the origin is, and where it will move to
 
 
 class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     """Tells writers how to reach the log. Safety never depends on it."""
 
-    combiner: bytes = b""  # the process that is to make the next round, while all others post
+    combiner: bytes = b""  # the process that lands everyone's posts
+    distance_ms: int = 0  # the combiner's, from the bucket
     crowd: int = 0  # how many writers have been heard from lately
-    holder: bytes = b""  # the process that has the combiner's role, and answers the bell even while none is named
-    distance_ms: int = 0  # the holder's, from the bucket
-    turn_ms: int = 0  # extra time for the next round: for a large write, or an overloaded combiner
+    extra_ms: int = 0  # more time for the next round: a guest's, or an overloaded combiner's
+    guest: bytes = b""  # the process that has been given the next round, for a large write
+    name_key: bytes = b""  # with which to seal posts into their names
 
     @property
-    def is_first_release(self) -> bool:
-        """A combiner of release 0.1.0 hears no bell, grants no turn, and passes over `Post.newer`."""
-        return bool(self.combiner) and not self.holder
+    def is_shared(self) -> bool:
+        """Whether a combiner is serving several writers at once."""
+        return bool(self.combiner) and self.crowd >= 3
 
 
 class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     position: Position
     combining: CombinerInfo
-    poll_s: float
+    pace_ms: int  # between a machine's polls; 0 for a fleet that is too small to have been counted
+    history_round: int  # the index's, so that a poll learns what to purge
     frames_bytes: int
-    history_round: int = 0  # the index's, so that a poll learns what to purge; 0 from an older writer
+    origins: Origins | None  # None in format 1
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
         return self.combining.crowd >= tuning.upkeep_crowd and abs(now - self.position.time) < tuning.inline_recent_s
+
+    @property
+    def frames_at(self) -> int:
+        """In the object. The index lies before them."""
+        return self.position.log_bytes - self.frames_bytes - (self.origins[0] if self.origins else 0)
+
+    def trailer(self) -> bytes:
+        """All but the position, which the last frame gives, and to which the checksum ties it."""
+        payload = pack(astuple(self)[1:])
+        return payload + xxh3_64_digest(self.position.store_id + self.position.chain + payload) + bytes([len(payload)])
 
 
 class Head(Struct, frozen=True):
@@ -54,17 +75,26 @@ class Head(Struct, frozen=True):
     combining: CombinerInfo
     frames: list[Frame]  # oldest first
     index: Index
+    pace_ms: int = 0
+    origins: Origins | None = None  # unless everything fits with these, the object is laid out afresh
+    format: int = FORMAT_VERSION  # in which it was found
 
     def header(self) -> HeadHeader:
-        frames_bytes = sum(frame.size for frame in self.frames)
-        return HeadHeader(self.position, self.combining, self.index.poll_s, frames_bytes, self.index.history_round)
+        header = self._header(_front_bytes(pack(self.index)))
+        return header if self.format == FORMAT_VERSION else replace(header, origins=None)
+
+    def _header(self, front_bytes: int) -> HeadHeader:
+        start = self.frames[0].start if self.frames else self.position.log_bytes
+        highest = start - front_bytes
+        origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
+        frames_bytes = self.position.log_bytes - start
+        return HeadHeader(self.position, self.combining, self.pace_ms, self.index.history_round, frames_bytes, origins)
 
     def encode(self) -> bytes:
-        ids = self.position.store_id, self.position.lineage
-        frames = (frame.data for frame in reversed(self.frames))
-        return b"".join(
-            [wrap(Kind.FRONT, *ids, pack(self.header())), *frames, wrap(Kind.INDEX, *ids, pack(self.index))]
-        )
+        ids, index = (self.position.store_id, self.position.lineage), pack(self.index)
+        header = self._header(_front_bytes(index))
+        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index)
+        return b"".join([front.ljust(header.frames_at, b"\0"), *(each.data for each in self.frames), header.trailer()])
 
     def replay_bytes(self) -> int:
         """What a join must replay after the newest snapshot, attachments included."""
@@ -74,59 +104,141 @@ class Head(Struct, frozen=True):
     def unsealed(self) -> list[Frame]:
         return [frame for frame in self.frames if frame.round > self.index.sealed_through]
 
+    def segment_starts(self) -> dict[str, int]:
+        """Where each segment's rounds begin in the log's bytes. It is only a hint."""
+        at, starts = self.position.log_bytes - sum(frame.size for frame in self.unsealed()), {}
+        for ref in reversed(self.index.segments):
+            starts[ref.key] = at = at - (ref.size - ENVELOPE_BYTES)
+        return starts
+
     def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning) -> "Head":
-        """The head after one more round, without the frames that are collected, or sealed and no longer polled for."""
+        """The head after one more round. Older rounds stay for as long as they fit above the origin."""
+        has_ended = self.combining.combiner and combining == CombinerInfo()
+        if has_ended and self.header().frames_bytes > 8 * tuning.inline_min_bytes:  # the next racers all read it whole
+            tuning = replace(tuning, inline_recent_s=0, inline_min_bytes=0)
+        is_burst = combining.crowd >= tuning.burst_crowd  # whose rounds are large, and each is uploaded again
+        recent_s = tuning.inline_recent_s / (3 if is_burst else 1) + self.pace_ms / 1000
+        # Each move of the origin costs every follower a request. But a lone writer may upload `head` from far away.
+        kept_bytes = tuning.inline_min_bytes * (2 if combining.combiner else 1)
+        least_step = 2 * kept_bytes if combining.combiner else kept_bytes // 2
+        is_put_off = bool(combining.combiner) and frame.time - self.position.time < _QUIET_S
 
-        def stays(old: Frame) -> bool:
-            depth_bytes = frame.log_bytes - old.log_bytes + old.size
-            recent_s = tuning.inline_recent_s + index.poll_s - 1
+        def is_needed(old: Frame) -> bool:
             is_recent = frame.time - old.time <= recent_s and frame.round - old.round <= recent_s * _MOST_ROUNDS_PER_S
-            limit = tuning.inline_max_bytes if is_recent else tuning.inline_min_bytes
-            return old.round > index.sealed_through or (depth_bytes <= limit and old.round > index.history_round)
+            limit = tuning.inline_max_bytes if is_recent else kept_bytes
+            return old.round > index.sealed_through or frame.log_bytes - old.start <= limit
 
-        kept = list(takewhile(stays, reversed(self.frames)))
-        return Head(frame.position(self.position.store_id), combining, [*reversed(kept), frame], index)
+        uncollected = [old for old in self.frames if old.round > min(index.history_round, index.sealed_through)]
+        *_, oldest = frame, *takewhile(is_needed, reversed(uncollected))
+        front_bytes = _front_bytes(pack(index))
+        highest = oldest.start - front_bytes - kept_bytes // 32  # which leaves the index room to grow
+        step = max(least_step, (frame.log_bytes - oldest.start) * 3 // 4)
+        origin, next_origin = self.origins or (frame.log_bytes, 0)
+        if origin > oldest.start - front_bytes:
+            origin, next_origin = highest, highest + step
+        elif highest >= next_origin + least_step * is_put_off:
+            # Rounds are sealed in batches. Two moves in a row would lose every follower, so a busy log makes one.
+            is_busy = combining.combiner and frame.log_bytes - oldest.start > kept_bytes
+            later = highest + step if is_busy else max(highest, next_origin + step)
+            origin, next_origin = (next_origin, later) if least_step else (highest, highest)
+        frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
+        at = frame.position(self.position.store_id)
+        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin))
+
+    def then_noting(self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning) -> "Head":
+        """The head after a commit that changes no record."""
+        draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
+        draft.decide(id, Verdict.COMMITTED, note)
+        return self.then(draft.frame(self.position, time), index, CombinerInfo(), tuning)
 
 
-def first_head(start: Position) -> Head:
-    index = Index([Lineage(start.lineage, None, "init")], [SnapshotRef("", start, 0)], [], 0, 0)
+def first_head(start: Position, home: Home | None = None) -> Head:
+    index = Index([Lineage(start.lineage, None, "init")], [SnapshotRef("", start, 0)], [], 0, 0, home=home)
     return Head(start, CombinerInfo(), [], index)
+
+
+def _front_bytes(packed_index: bytes) -> int:
+    return HEADER_ROOM + ENVELOPE_BYTES + len(packed_index)
 
 
 class HeadBytes:
     """A leading range of one version of `head`, decoded only as far as it is needed."""
 
     def __init__(self, data: bytes) -> None:
-        envelope = unwrap_first(Kind.FRONT, data := plain_head(data))
-        self.header = unpack(envelope.payload, HeadHeader)
-        self.frames_at = ENVELOPE_BYTES + len(envelope.payload)
-        self._index_at = self.frames_at + self.header.frames_bytes
+        self._front = unwrap_first(Kind.FRONT, data := plain_head(data))
         self._data = data
+        if self._front.version == FORMAT_VERSION:
+            self.header = unpack(self._front.payload, HeadHeader)
+        else:
+            from bucketlog.protocol.format_1 import old_position
 
-    def newest_frames(self, after_round: int) -> list[Frame]:
-        return newest_frames(self.header.position, self._data[self.frames_at : self._index_at], after_round)
+            self.header = HeadHeader(old_position(self._front.payload), CombinerInfo(), 0, 0, 0, None)
 
     def whole(self) -> Head:
-        position = self.header.position
-        index = unpack(unwrap(Kind.INDEX, position.store_id, self._data[self._index_at :]), Index)
-        head = Head(position, self.header.combining, self.newest_frames(0), index)
+        header, position, index_at = self.header, self.header.position, ENVELOPE_BYTES + len(self._front.payload)
+        if header.origins is None:
+            from bucketlog.protocol.format_1 import old_contents
+
+            head = Head(position, CombinerInfo(), *old_contents(self._front.payload, self._data[index_at:]), format=1)
+            self.header = head.header()
+        else:
+            index, frames = self._contents(index_at)
+            head = Head(position, header.combining, frames, index, header.pace_ms, header.origins)
         first_inline = head.frames[0].round if head.frames else position.round + 1
-        agrees = index.snapshots and self.header in (header := head.header(), replace(header, history_round=0))
-        if not agrees or first_inline > index.sealed_through + 1:
+        is_last = not head.frames or head.frames[-1].position(position.store_id) == position
+        if not (head.index.snapshots and is_last and head.index.history_round == self.header.history_round):
             raise Corrupt("head's header, rounds and index do not agree")
+        if first_inline > head.index.sealed_through + 1:
+            raise Corrupt("head lacks rounds that no segment holds")
         return head
 
+    def without_frames(self) -> Head:
+        """Enough to tell what upkeep is due, and for nothing else."""
+        index = unwrap_first(Kind.INDEX, self._data[ENVELOPE_BYTES + len(self._front.payload) :])
+        return Head(self.header.position, self.header.combining, [], unpack(index.payload, Index))
 
-def newest_frames(position: Position, data: bytes, after_round: int) -> list[Frame]:
-    """As many of the frames after that round as `data` holds, oldest first. It has them newest first."""
-    frames: list[Frame] = []
-    if position.round > after_round:
-        for frame in whole_frames(data, 0, len(data)):
-            frames.append(frame)
-            if frame.round <= after_round + 1:
-                break
-    if frames and frames[0].position(position.store_id) != position:
-        raise Corrupt("head's newest round is not the one that its header names")
-    frames.reverse()
-    require_chained(frames)
+    def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
+        data, start = self._data, self.header.frames_at
+        end = start + self.header.frames_bytes
+        index = unwrap_first(Kind.INDEX, data[index_at:start])
+        padding = data[index_at + ENVELOPE_BYTES + len(index.payload) : start]
+        if index.store_id != self.header.position.store_id or padding.strip(b"\0"):
+            raise Corrupt("head has stray bytes before its rounds")
+        if data[end:] != self.header.trailer():
+            raise Corrupt("head's trailer is not that of its header")
+        return unpack(index.payload, Index), decode_frames(data[start:end]) if end > start else []
+
+
+class Tail:
+    """One version of `head`, from some offset to its end. What it says is only a hint until `after` has checked it."""
+
+    def __init__(self, data: bytes, object_size: int) -> None:
+        if not data or (end := len(data) - _TRAILER_END - data[-1]) < 0:
+            raise Corrupt("head's trailer is cut short")
+        self._data, self._start, self._end = data, object_size - len(data), end
+        self._fields = unpack(data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins])
+
+    def offset_of(self, held: Position) -> int:
+        """Where the rounds after that position begin. Raises `Corrupt` if they are not in the object."""
+        *_, frames_bytes, (origin, _) = self._fields
+        if not 0 <= self._start + self._end - (offset := held.log_bytes - origin) <= frames_bytes or offset <= 0:
+            raise Corrupt("head does not hold the rounds that the copy lacks")
+        return offset
+
+    def after(self, held: Position) -> tuple[HeadHeader, list[Frame]] | None:
+        """None if the rounds after `held` begin before these bytes do."""
+        if (at := self.offset_of(held) - self._start) < 0:
+            return None
+        frames = continuation(held, self._data[at : self._end])
+        header = HeadHeader(frames[-1].position(held.store_id) if frames else held, *self._fields)
+        if header.trailer() != self._data[self._end :]:
+            raise Corrupt("head's trailer fails its checksum")
+        return header, frames
+
+
+def continuation(held: Position, log: bytes) -> list[Frame]:
+    """The frames in these bytes. Raises `Corrupt` unless they can simply be applied to a copy at that position."""
+    frames = decode_frames(log) if log else []
+    if frames and (not frames[0].follows(held) or any(frame.needs_snapshot for frame in frames)):
+        raise Corrupt("the rounds do not simply follow the copy's")
     return frames

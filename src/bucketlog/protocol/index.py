@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.protocol import names
+from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
 
@@ -17,7 +18,7 @@ DEFAULT_HISTORY_S = 14 * 86400.0
 class Lineage(Struct, frozen=True, array_like=True):
     id: bytes
     fork: Position | None  # the last position of its parent that it builds on; None for the first lineage
-    cause: str  # "rewind" or "recover"; for the first, "init" and the store's home
+    cause: str  # "init", "rewind" or "recover"
     commit: int = 0  # the commit that started it
     went_back_to: int = 0  # the commit whose records it started from
     # After a rollback, the bucket may have given these rounds to commits that the recovery left out.
@@ -48,10 +49,10 @@ class Index(Struct, frozen=True, array_like=True):
     segments: list[SegmentRef]  # consecutive, oldest first
     sealed_through: int  # later rounds exist only in `head`
     floor: int
-    poll_s: float = 1.0  # how often an awake checkout may poll, given the size of the fleet
     history_s: float = DEFAULT_HISTORY_S
     attached_bytes: int = 0  # the size of every attachment so far, which `log_bytes` leaves out
     collected: Position | None = None  # where the last collection began
+    home: Home | None = None  # only a store of the first release has none, until it is upgraded
 
     @property
     def first_round(self) -> int:
@@ -120,12 +121,10 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
 
 
 class Configure(_Edit, frozen=True, tag="Configure"):
-    poll_s: float | None = None
     history_s: float | None = None
 
     def apply(self, index: Index, at: Position) -> Index | None:
-        history_s = index.history_s if self.history_s is None else self.history_s
-        return replace(index, poll_s=self.poll_s or index.poll_s, history_s=history_s)
+        return index if self.history_s is None else replace(index, history_s=self.history_s)
 
 
 Edit = AddSnapshot | MergeSegments | RaiseFloor | Configure

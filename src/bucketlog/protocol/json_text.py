@@ -7,7 +7,6 @@ import json
 import re
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -62,10 +61,11 @@ def check_input(text: bytes) -> None:
 
 def encode_input(value: object) -> bytes:
     """Compact. Raises `TypeError` or `ValueError` for what JSON cannot say."""
-    with suppress(TypeError, msgspec.ValidationError):
-        encoded = _to_json(value).encode()
-        if _decode_roughly(encoded) == value:
+    try:
+        if _decode_roughly(encoded := _to_json(value).encode()) == value:
             return encoded
+    except (TypeError, msgspec.ValidationError):
+        pass
     return _written_out(value).encode()
 
 

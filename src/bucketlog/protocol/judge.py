@@ -1,19 +1,33 @@
 """Turns proposals into one round, judging each at its own place in the order."""
 
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import islice, repeat
+from itertools import islice
 
 from bucketlog.protocol import names
+from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers, compare_numbers
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, window_of
-from bucketlog.protocol.records import MAX_VALUE_BYTES, Entry, State, Writes, digest_bytes, prefix_end, record_hash
+from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, Turn, window_of
+from bucketlog.protocol.records import (
+    END,
+    MAX_VALUE_BYTES,
+    Entry,
+    Row,
+    State,
+    Writes,
+    digest_bytes,
+    prefix_end,
+    record_hash,
+)
 
 Refusal = tuple[Verdict, bytes | None]
+
+_WINDOW_BYTES = 8  # an id starts with its window
 
 
 class RecentRounds:
@@ -22,7 +36,7 @@ class RecentRounds:
     def __init__(self, start: Position) -> None:
         self.last_round = start.round
         self._rounds: dict[int, tuple[bytes, list[bytes]]] = {start.round: (start.chain, [])}
-        self._decided: set[bytes] = set()
+        self._decided: dict[bytes, int] = {}  # with the round
 
     @classmethod
     def of(cls, frames: list[Frame], position: Position) -> "RecentRounds":
@@ -37,10 +51,11 @@ class RecentRounds:
         for frame in frames:
             ids = frame.ids()
             self._rounds[frame.round] = frame.chain, ids
-            self._decided.update(ids)
+            self._decided |= dict.fromkeys(ids, frame.round)
             self.last_round = frame.round
         while len(self._rounds) > keep_rounds + 1:
-            self._decided.difference_update(self._rounds.pop(next(iter(self._rounds)))[1])
+            for id in self._rounds.pop(next(iter(self._rounds)))[1]:
+                self._decided.pop(id, None)
 
     @property
     def first_round(self) -> int:
@@ -52,10 +67,27 @@ class RecentRounds:
     def has_decided(self, id: bytes) -> bool:
         return id in self._decided
 
-    def proves_undecided(self, proposal: Proposal) -> bool:
+    def round_deciding(self, id: bytes) -> int | None:
+        return self._decided.get(id)
+
+    def proves_undecided(self, proposal: Proposal | Turn) -> bool:
         """The writer vouches for the log up to a round that we hold too, and we for the rest."""
         seen = self._rounds.get(proposal.seen_round)
         return seen is not None and seen[0] == proposal.seen_chain and proposal.id not in self._decided
+
+
+class Prefixes:
+    """Finds the one that a key is under, however many there are."""
+
+    def __init__(self, prefixes: Iterable[bytes]) -> None:
+        self.outermost: list[bytes] = []
+        for prefix in sorted(prefixes):
+            if not (self.outermost and prefix.startswith(self.outermost[-1])):
+                self.outermost.append(prefix)
+
+    def over(self, key: bytes) -> bytes | None:
+        at = bisect_right(self.outermost, key)
+        return self.outermost[at - 1] if at and key.startswith(self.outermost[at - 1]) else None
 
 
 def derive(
@@ -67,17 +99,22 @@ def derive(
     """
     derived: dict[bytes, bytes | None] = {}
     failures: list[Refusal] = []
-    prefixes = tuple(request.prefixes)
+    prefixes = Prefixes(request.prefixes) if request.prefixes else None
 
     def old(key: bytes) -> bytes | None:
-        return None if key.startswith(prefixes) else before(key)
+        return None if prefixes and prefixes.over(key) else before(key)
 
     for key, amount in request.adds:
         derived[key] = add_numbers(old(key) or b"0", amount)
         if derived[key] is None:
             failures.append((Verdict.NOT_A_NUMBER, key))
     for key, patch in request.patches:
-        derived[key] = patched = merge_patch(old(key) or b"null", patch)
+        target = old(key) or b"null"
+        try:
+            derived[key] = patched = merge_patch(target, patch)
+        except (ValueError, RecursionError):
+            failures.append((Verdict.MALFORMED, key))
+            continue
         if len(patched) > MAX_VALUE_BYTES:
             failures.append((Verdict.CONFLICT, key))
     after = {**written, **derived} if request.at_least or request.at_most else {}
@@ -92,18 +129,24 @@ def derive(
 class Judge:
     """`state` must be the records at exactly `position`, the position of the head that will be replaced."""
 
-    def __init__(self, state: State, position: Position, most_prefixed: int = 10_000) -> None:
+    def __init__(self, state: State, position: Position, budget: Budget | None = None) -> None:
         self._state = state
         self._position = position
-        self._most_prefixed = most_prefixed
-        self._written: dict[bytes, Entry | None] = {}
+        self._budget = budget or Budget()
+        self.written: dict[bytes, Entry | None] = {}
+        self._expected: dict[bytes, Entry | None] = {}  # most are written next, or expected by others too
+        self._sorted_written: list[bytes] = []  # as of the last scan
         self._digest = int.from_bytes(position.digest)
+        self._reads = self._bytes = 0  # what the round has cost,
+        self._most_reads, self._most_bytes = UNLIMITED  # and where the request in hand must stop
+        self.put_off: list[Proposal] = []  # for want of budget
 
     def refusal(self, request: Request) -> Refusal | None:
         """Why the request's preconditions fail now, if they do."""
-        for verdict, expectations in (Verdict.LEASE_LOST, request.fences), (Verdict.CONFLICT, request.expect):
-            if (key := self._first_unmet(expectations)) is not None:
-                return verdict, key
+        if request.fences and (key := self._first_unmet(request.fences)) is not None:
+            return Verdict.LEASE_LOST, key
+        if request.expect and (key := self._first_unmet(request.expect)) is not None:
+            return Verdict.CONFLICT, key
         if request.lineage != self._position.lineage:
             return Verdict.OLD_LINEAGE, None
         if request.last_round is not None and self._position.round >= request.last_round:
@@ -116,87 +159,171 @@ class Judge:
     def build(
         self, proposals: Iterable[Proposal], recent: RecentRounds, index: Index, attached: Mapping[str, Writes]
     ) -> tuple[Draft, Index]:
-        """Decide the proposals that can be decided here; the rest are left out, with no receipt."""
+        """Decide the proposals that can be decided here; the rest are left out, with no receipt.
+
+        The first always gets a verdict. Once one is put off, so are its writer's later ones.
+        """
         draft = Draft(self._position.lineage, self._position.commit)
         taken: set[bytes] = set()
+        windows: dict[bytes, bool] = {}  # whether each holds this round: a burst has only a few
+        waiting: set[bytes] = set()  # writers
+        (round_reads, round_bytes), write, cheap_write = self._budget
+        half_reads, half_bytes, round = round_reads / 2, round_bytes / 2, self._position.round + 1
         for proposal in proposals:
-            id, request = proposal.id, proposal.request
-            if id in taken or self._position.round + 1 not in window_of(id) or not recent.proves_undecided(proposal):
+            id, reads, size = proposal.id, self._reads, self._bytes
+            if (is_open := windows.get(stamp := id[:_WINDOW_BYTES])) is None:
+                is_open = windows[stamp] = round in window_of(id)
+            if id in taken or not is_open or not recent.proves_undecided(proposal):
                 continue
+            is_early = reads < half_reads and size < half_bytes
+            if not is_early and (reads >= round_reads or size >= round_bytes or proposal.writer in waiting):
+                self.put_off.append(proposal)
+                continue
+            more_reads, more_bytes = write if is_early else cheap_write
+            self._most_reads, self._most_bytes = reads + more_reads, size + more_bytes
+            try:
+                index = self._decide(draft, proposal, index, attached)
+            except Overspent:
+                if not is_early:
+                    self.put_off.append(proposal)
+                    waiting.add(proposal.writer)
+                    continue
+                draft.decide(id, Verdict.TOO_COSTLY, Note())
             taken.add(id)
-            if request is None:
-                draft.decide(id, Verdict.CANCELLED, Note())
-            elif refusal := self.refusal(request):
-                draft.decide(id, refusal[0], Note(key=refusal[1]))
-            elif request.edit is not None:
-                edited = request.edit.apply(index, self._position)
-                index = edited or index
-                draft.decide(id, Verdict.EDITED if edited else Verdict.CONFLICT, Note(proposal.author))
-            elif request.attachment and not names.named_from(request.attachment, index.floor):
-                draft.decide(id, Verdict.COLLECTED, Note())
-            else:
-                self._commit(draft, proposal, request, attached)
+        self.put_off = [proposal for proposal in self.put_off if proposal.id not in taken]
         draft.digest = digest_bytes(self._digest)
         return draft, index
 
+    def _decide(self, draft: Draft, proposal: Proposal, index: Index, attached: Mapping[str, Writes]) -> Index:
+        if (request := proposal.request) is None:
+            draft.decide(proposal.id, Verdict.CANCELLED, Note())
+        elif refusal := self.refusal(request):
+            self._refuse(draft, proposal, *refusal)
+        elif request.announces:
+            self._refuse(draft, proposal, Verdict.ANNOUNCED, request.announces.encode())
+        elif request.edit is not None:
+            self._spend(len(proposal.author))
+            edited = request.edit.apply(index, self._position)
+            draft.decide(proposal.id, Verdict.EDITED if edited else Verdict.CONFLICT, Note(proposal.author))
+            return edited or index
+        elif request.attachment and not names.named_from(request.attachment, index.floor):
+            draft.decide(proposal.id, Verdict.COLLECTED, Note())
+        else:
+            self._commit(draft, proposal, request, attached)
+        return index
+
+    def _refuse(self, draft: Draft, proposal: Proposal, verdict: Verdict, key: bytes | None) -> None:
+        self._spend(len(key or b""))
+        draft.decide(proposal.id, verdict, Note(key=key))
+
     def _commit(self, draft: Draft, proposal: Proposal, request: Request, attached: Mapping[str, Writes]) -> None:
-        keys, values = list(request.writes.keys), list(request.writes.values)
-        uploaded = attached[request.attachment] if request.attachment else Writes()
+        keys, values = request.writes.keys, request.writes.values
+        uploaded = attached[request.attachment] if request.attachment else None
         if request.derives_changes():
-            written = dict(zip(uploaded.keys + keys, uploaded.values + values, strict=True))
+            written = dict(zip(keys, values, strict=True))
+            if uploaded:
+                written = dict(zip(uploaded.keys, uploaded.values, strict=True)) | written
+            doomed = {key: None for key in self._keys_under(request.prefixes) if key not in written}
             derived, failures = derive(request, self._value, written)
-            doomed = list(islice(self._keys_under(request.prefixes), self._most_prefixed + 1))
-            if len(doomed) > self._most_prefixed:  # others would wait: its writer will judge it ahead
-                failures.insert(0, (Verdict.TOO_LATE, None))
             if failures:
-                draft.decide(proposal.id, failures[0][0], Note(key=failures[0][1]))
-                return
-            derived = {key: None for key in doomed if key not in written} | derived
-            keys += derived
-            values += derived.values()
-        outline = AttachmentOutline.of(uploaded) if request.attachment else None
-        note = Note(proposal.author, request.message, request.attachment, outline=outline)
+                return self._refuse(draft, proposal, *failures[0])
+            derived = doomed | derived
+            keys, values = [*keys, *derived], [*values, *derived.values()]
+        all_keys, all_values, size, commit = keys, values, len(proposal.author) + len(request.message), draft.commit + 1
+        if uploaded:
+            all_keys, all_values, size = uploaded.keys + keys, uploaded.values + values, size - uploaded.size()
+        if not self._apply(all_keys, all_values, commit, size):
+            return self._refuse(draft, proposal, Verdict.MALFORMED, None)
+        note = Note(proposal.author, request.message, request.attachment)
+        if uploaded:
+            note.outline = AttachmentOutline.of(uploaded)
+            draft.attached_changes += len(uploaded.keys)
         draft.decide(proposal.id, Verdict.COMMITTED, note)
-        self._apply(uploaded.keys + keys, uploaded.values + values, draft.commit)
-        draft.attached_changes += len(uploaded.keys)
-        draft.changes.extend(keys, values, repeat(draft.commit, len(keys)))
+        draft.changes.extend(keys, values, [commit] * len(keys))
 
     def _keys_under(self, prefixes: list[bytes]) -> Iterator[bytes]:
         for prefix in prefixes:
-            yield from (key for key, _, _ in self._state.scan(prefix, prefix_end(prefix)) if key not in self._written)
-            yield from (key for key, entry in self._written.items() if entry and key.startswith(prefix))
+            yield from (key for key, _, _ in self._unwritten_rows(prefix, prefix_end(prefix)))
+            yield from self._written_keys(prefix, prefix_end(prefix))
 
     def _value(self, key: bytes) -> bytes | None:
-        entry = self._get(key)
-        return entry[0] if entry else None
+        """To be parsed."""
+        if (entry := self._get(key)) is None:
+            return None
+        self._spend(len(entry[0]))
+        return entry[0]
 
-    def _apply(self, keys: list[bytes], values: list[bytes | None], commit: int) -> None:
-        for key, value in zip(keys, values, strict=True):
-            if old := self._get(key):
-                self._digest -= record_hash(key, *old)
+    def _apply(self, keys: list[bytes], values: list[bytes | None], commit: int, size: int) -> bool:
+        """All of them, or none. False if no copy could hold one. `size` is what the commit adds to their own."""
+        staged: dict[bytes, Entry | None] = {}
+        digest = 0
+        for at, key in enumerate(keys):  # `zip` with `strict` is slow for so few
+            if (value := values[at]) == b"" or key >= END:
+                return False
+            if old := staged[key] if key in staged else self._get(key):
+                digest -= record_hash(key, *old)
             if value is None:
-                self._written[key] = None
+                staged[key] = None
+                size += len(key)
             else:
-                self._written[key] = value, commit
-                self._digest += record_hash(key, value, commit)
+                staged[key] = value, commit
+                size += len(key) + len(value)
+                digest += record_hash(key, value, commit)
+        self._spend(size)
+        self.written |= staged
+        self._digest += digest
+        return True
+
+    def _spend(self, size: int) -> None:
+        if self._bytes + size > self._most_bytes:
+            raise Overspent
+        self._bytes += size
+
+    def _count_reads(self, reads: int) -> None:
+        self._reads += reads
+        if self._reads > self._most_reads:
+            raise Overspent
 
     def _get(self, key: bytes) -> Entry | None:
-        return self._written[key] if key in self._written else self._state.get(key)
+        if key in self.written:
+            entry = self.written[key]
+        else:
+            entry = self._expected[key] if key in self._expected else self._state.get(key)
+        self._reads = reads = self._reads + (1 + len(entry[0]) // BYTES_PER_READ if entry else 1)
+        if reads > self._most_reads:  # `_count_reads`, written out for the hottest loop
+            raise Overspent
+        return entry
+
+    def _unwritten_rows(self, start: bytes, end: bytes) -> Iterator[Row]:
+        self._count_reads(READS_PER_SCAN)
+        for row in self._state.scan(start, end):
+            self._count_reads(1 + len(row[1]) // BYTES_PER_READ)
+            if row[0] not in self.written:
+                yield row
+
+    def _written_keys(self, start: bytes, end: bytes) -> Iterator[bytes]:
+        """Those that this round has put."""
+        keys = self._sorted_written
+        for key in islice(reversed(self.written), len(self.written) - len(keys)):
+            insort(keys, key)
+        for at in range(bisect_left(keys, start), bisect_left(keys, end)):
+            self._count_reads(1)
+            if self.written[keys[at]]:
+                yield keys[at]
 
     def _first_unmet(self, expectations: list[Expectation]) -> bytes | None:
         for key, version in expectations:
-            entry = self._get(key)
+            entry = self._expected[key] = self._get(key)
             if (entry[1] if entry else 0) != version:
                 return key
         return None
 
     def is_unchanged(self, check: RangeCheck) -> bool:
-        if any(entry and check.start <= key < check.end for key, entry in self._written.items()):
+        if next(self._written_keys(check.start, check.end), None) is not None:
             return False
         count = 0
-        for key, _, version in self._state.scan(check.start, check.end):
-            if key not in self._written:
-                if version > check.commit:
-                    return False
-                count += 1
+        for _, _, version in self._unwritten_rows(check.start, check.end):
+            if version > check.commit:
+                return False
+            count += 1
         return count == check.count

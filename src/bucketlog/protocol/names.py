@@ -13,14 +13,23 @@ ANCHOR: Final = LINEAGES + "anchor"
 OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"
+ANSWERS: Final = INBOX + "answers/"
 HEARTBEATS: Final = "leases/"
 PROBES: Final = "probe/"
 SPOT_CHECK: Final = PROBES + "join"  # anyone may write it, to see how the bucket answers
-INBOX_SHARDS: Final = 4
+INBOX_SHARDS: Final = 8
+POST_STEM: Final = 65  # the length of a post's name, less what is sealed into it
 
 Folder = Literal["segments", "attachments", "snapshots", "parts"]
-# The whole key must fit: another store may have a prefix such as `leases/` under ours, and names its objects as we do.
-_NAMED_BY_ROUND: Final = re.compile(rf"(?:{LINEAGES}[0-9a-f]+/[a-z]+/|{INBOX}[0-9]/|{HEARTBEATS})([0-9]{{15}})-[^/]*")
+# Only a key that fits to its last character is ours to delete: people and other stores may share the prefix.
+_ROUND: Final = "([0-9]{15})"
+_NAMED_BY_ROUND: Final = re.compile(
+    rf"{LINEAGES}[0-9a-f]{{16}}/(?:segments|attachments|snapshots|parts|heads)/{_ROUND}-[0-9a-f]{{16}}(?:\.outline)?"
+    rf"|{INBOX}[0-9]/{_ROUND}-[0-9a-f]{{32}}-[0-9a-f]{{8}}(?:\.[0-9A-Za-z_/-]{{80,}})?"
+    rf"|{HEARTBEATS}{_ROUND}-[0-9a-f]{{16}}"
+    rf"|{ANSWERS}{_ROUND}-[0-9a-f]{{32}}"
+)
+SHARED_OUTPUT: Final = re.compile(rf"{OUTPUTS}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{{6}})")  # job and generation
 
 
 def new_object(folder: Folder | Literal["heads"], began: Position, random: Random) -> str:
@@ -45,10 +54,15 @@ def new_post(round: int, first_id: bytes, shards: int, random: Random) -> str:
     return f"{inbox_round(token[0] % shards, round)}-{first_id.hex()}-{token.hex()}"
 
 
+def answer(first_id: bytes) -> str:
+    """Like a post's name, so that it is collected as one."""
+    return f"{ANSWERS}{int.from_bytes(first_id[:6]):015d}-{first_id.hex()}"
+
+
 def first_id_of_post(key: str) -> bytes | None:
     """It lets a combiner skip a decided post without fetching it. None for a name that bucketlog did not make."""
     try:
-        return bytes.fromhex(key[-41:-9])
+        return bytes.fromhex(key.partition("-")[2][:32])
     except ValueError:
         return None
 
@@ -56,7 +70,7 @@ def first_id_of_post(key: str) -> bytes | None:
 def round_of(key: str) -> int | None:
     """The round in an object's name; None for a name that bucketlog did not make."""
     found = _NAMED_BY_ROUND.fullmatch(key)
-    return int(found[1]) if found else None
+    return int(found[1] or found[2] or found[3] or found[4]) if found else None
 
 
 def named_from(key: str, floor: int) -> bool:

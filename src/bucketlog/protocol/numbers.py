@@ -98,7 +98,7 @@ def add_numbers(value: bytes, amount: bytes) -> bytes | None:
             return None
         total = left + right if type(left) is type(right) is int else _sum(_decimal(left), _decimal(right))
         text = repr(total).encode()
-    except (ValueError, ArithmeticError):
+    except (ValueError, ArithmeticError, RecursionError):
         return None
     return text if len(text) <= MAX_NUMBER_BYTES and abs(total) != math.inf else None
 
@@ -107,7 +107,7 @@ def compare_numbers(value: bytes, bound: bytes) -> int | None:
     """The sign of the exact difference, or None unless both are numbers."""
     try:
         left, right = decode_exactly(value), decode_exactly(bound)
-    except (ValueError, ArithmeticError):
+    except (ValueError, ArithmeticError, RecursionError):
         return None
     return int(_decimal(left).compare(_decimal(right))) if _is_number(left) and _is_number(right) else None
 

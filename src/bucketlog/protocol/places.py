@@ -1,21 +1,17 @@
 """Which place holds the live store, and what `head` is at the others.
 
 A store's bytes can be at several places, and at most one may take writes. So `head` names its home, which a copy's
-does not match. A backup's `head` and a closed place's begin with an envelope of format 2, so that release 0.1.0,
-which knows nothing of homes, neither reads nor replaces them.
+does not match. A backup's `head` and a closed place's begin with an envelope of their own kind.
 """
 
 from typing import Final
 
-from msgspec import Struct, json
-from msgspec.structs import replace
+from msgspec import Struct
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_of, pack, unpack, unwrap_first, wrap
-from bucketlog.protocol.index import Index
 
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
-_HOME: Final = "init at "
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
@@ -25,21 +21,6 @@ class Home(Struct, frozen=True, omit_defaults=True):
     endpoint: str  # the name by which the server was reached; empty for AWS
     anchored_at: float  # when the anchor was written there, which a copy of that object does not share
     is_backup: bool = False  # this `head` is a backup's, wherever it is found
-
-
-def home_of(index: Index) -> Home | None:
-    """None for a store that only release 0.1.0 has written to."""
-    cause = index.lineages[0].cause
-    try:
-        return json.decode(cause.removeprefix(_HOME), type=Home) if cause.startswith(_HOME) else None
-    except ValueError as error:
-        raise Corrupt(f"head's home is malformed: {error}") from error
-
-
-def with_home(index: Index, home: Home) -> Index:
-    """It goes in the first lineage's cause, which 0.1.0 writers carry along and never look at."""
-    first, *later = index.lineages
-    return replace(index, lineages=[replace(first, cause=_HOME + json.encode(home).decode()), *later])
 
 
 class Forward(Struct, frozen=True, array_like=True):
@@ -85,14 +66,6 @@ def handover_in(data: bytes) -> Handover:
 def backup_head(store_id: bytes, head: bytes = b"") -> bytes:
     """Without `head`, it reserves the place for a first backup."""
     return wrap(Kind.BACKUP, store_id, NO_LINEAGE, b"") + head
-
-
-def needs_all_of_head(start: bytes) -> bool:
-    """A backup's is not read in ranges, and a short range may end inside a forwarding address."""
-    try:
-        return forward_in(start) is None and kind_of(start) == Kind.BACKUP
-    except Corrupt:
-        return True
 
 
 def plain_head(data: bytes) -> bytes:

@@ -1,17 +1,22 @@
 """What a writer asks of the log, and the id under which it is decided at most once."""
 
 from random import Random
+from typing import Annotated, Final
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from bucketlog.errors import Corrupt, InvalidInput
-from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, pack, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Writes
 
 Expectation = tuple[bytes, int]  # a key and its version; 0 for absent
+
+TAG_BYTES: Final = 5
+LONGEST_WAIT_MS: Final = 20_000
+_Wait = Annotated[int, Meta(ge=0, le=LONGEST_WAIT_MS)]  # `head` passes it on, and every writer then waits so long
 
 
 class RangeCheck(Struct, frozen=True, array_like=True):
@@ -23,7 +28,7 @@ class RangeCheck(Struct, frozen=True, array_like=True):
     commit: int
 
 
-class Request(Struct, array_like=True):
+class Request(Struct, array_like=True, gc=False):
     """Changes and their preconditions, which are accepted or refused together."""
 
     writes: Writes = field(default_factory=Writes)
@@ -40,21 +45,25 @@ class Request(Struct, array_like=True):
     at_least: list[tuple[bytes, bytes]] = []  # a key, and a JSON number that bounds its value after the changes
     at_most: list[tuple[bytes, bytes]] = []
     prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
+    announces: str = ""  # an object that followers may fetch ahead, instead of any change
 
     def size(self) -> int:
-        size = self.writes.size()
+        return self.writes.size() + self.operand_size()
+
+    def operand_size(self) -> int:
+        size = sum(map(len, self.prefixes))
         for key, _ in self.expect:
             size += len(key)
         for key, operand in self.adds + self.patches + self.at_least + self.at_most:
             size += len(key) + len(operand)
-        return size + sum(map(len, self.prefixes))
+        return size
 
     def key_count(self) -> int:
         """How many records judging it reads, apart from its attachment's and those under its prefixes."""
         count = len(self.writes.keys) + len(self.expect) + len(self.adds) + len(self.patches)
         for check in self.ranges:
             count += 1 + check.count
-        return count + len(self.at_least) + len(self.at_most)
+        return count + len(self.at_least) + len(self.at_most) + len(self.prefixes)
 
     def has_preconditions(self) -> bool:
         return bool(self.expect or self.fences or self.ranges)
@@ -64,48 +73,65 @@ class Request(Struct, array_like=True):
         return bool(self.adds or self.patches or self.at_least or self.at_most or self.prefixes)
 
 
-class Proposal(Struct, array_like=True):
+class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     id: bytes
     # The writer has read the log up to here and found no decision, so a judge need only look at later rounds.
     seen_round: int
     seen_chain: bytes
     author: str
     request: Request | None  # None cancels the id, unless it is decided already
+    writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:
             raise ValueError("an id of the wrong length")
 
 
-class Post(Struct, array_like=True):
+class Turn(Struct, array_like=True, tag=1):
+    """Asks for a round of its own, for as long as the write with this id is undecided."""
+
+    id: bytes
+    seen_round: int
+    seen_chain: bytes
+    ms: _Wait  # how long that round may take
+
+
+class Post(Struct, array_like=True, gc=False):
     """An inbox object: one process's waiting proposals."""
 
-    writer: bytes
+    writer: Annotated[bytes, Meta(max_length=16)]
     expires: float  # by the bucket's clock
-    proposals: list[Proposal] = []
-    # Release 0.1.0 would ignore a patch or a bound and save the rest, and it rounds sums. It never looks here.
-    newer: list[Proposal] = []
-    turn: Proposal | None = None  # asks for a round of its own, for the write with this id
-    turn_ms: int = 0  # how long that round may take
-    distance_ms: int = 0  # of its writer from the bucket
+    entries: list[Proposal | Turn] = []
     key: str = ""  # in the bell: the post that this copies, or only names if that is large
-
-    def all_proposals(self) -> list[Proposal]:
-        return self.proposals + self.newer
+    wants_answer: bool = False  # its writer's copy is behind
 
     def encode(self, at: Position) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self))
 
 
 def decode_post(store_id: bytes, data: bytes) -> Post:
-    post = unpack(unwrap(Kind.POST, store_id, data), Post)
-    if not (post.proposals or post.newer or post.turn or post.key):
+    if unwrap_first(Kind.POST, data).version != FORMAT_VERSION:  # its writer has been told that it cannot go on
+        raise Corrupt("the post is of an older format")
+    return unpack_post(unwrap(Kind.POST, store_id, data))
+
+
+def unpack_post(payload: bytes) -> Post:
+    post = unpack(payload, Post)
+    if not (post.entries or post.key):
         raise Corrupt("a post holds no proposal")
+    for entry in post.entries:
+        if isinstance(entry, Proposal):
+            entry.writer = post.writer
     return post
 
 
 def new_id(round: int, window_rounds: int, random: Random) -> bytes:
     return round.to_bytes(6) + window_rounds.to_bytes(2) + random.randbytes(8)
+
+
+def tagged_id(round: int, window_rounds: int, tag: bytes, serial: int) -> bytes:
+    """One of a series that a process draws. The tag is random, and so is the first serial number."""
+    return round.to_bytes(6) + window_rounds.to_bytes(2) + tag + (serial % (1 << 24)).to_bytes(8 - TAG_BYTES)
 
 
 def window_of(id: bytes) -> range:

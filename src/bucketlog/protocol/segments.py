@@ -33,8 +33,13 @@ def encode_segment(key: str, store_id: bytes, frames: Sequence[Frame]) -> tuple[
 
 
 def decode_segment(ref: SegmentRef, store_id: bytes, data: bytes) -> list[Frame]:
-    frames = decode_frames(unwrap(Kind.SEGMENT, store_id, data))
-    if frames[0].round != ref.first_round or frames[-1].chain != ref.last_chain:
+    return decode_run(ref.first_round, ref.last_chain, unwrap(Kind.SEGMENT, store_id, data))
+
+
+def decode_run(first_round: int, last_chain: bytes, data: bytes) -> list[Frame]:
+    """Frames of a segment. The last one's chain vouches for them all."""
+    frames = decode_frames(data)
+    if frames[0].round != first_round or frames[-1].chain != last_chain:
         raise Corrupt("the segment is not the one that head refers to")
     return frames
 
@@ -42,7 +47,7 @@ def decode_segment(ref: SegmentRef, store_id: bytes, data: bytes) -> list[Frame]
 def encode_outline(ref: SegmentRef, store_id: bytes, frames: Sequence[Frame]) -> bytes:
     keys, authors, others = set[bytes](), set[str](), []
     for frame in frames:
-        keys.update(frame.inline_keys())
+        keys.update(frame.inline_changes().keys)
         for _, note in frame.commit_notes():
             authors.add(note.author)
             if note.attachment or frame.is_reset:

@@ -23,7 +23,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import window_of
 
 
-class Stage(enum.Enum):
+class Stage(enum.IntEnum):  # a plain `Enum` is hashed in Python, several times for each write
     UNSENT = enum.auto()  # nothing can land: it was never sent, or the log has passed all that was
     IN_DOUBT = enum.auto()  # something that was sent may land
     WITHDRAWING = enum.auto()  # the same, and a cancellation is racing it
@@ -32,7 +32,7 @@ class Stage(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-class _Event(enum.Enum):
+class _Event(enum.IntEnum):
     SENT = enum.auto()
     PROVEN_DEAD = enum.auto()
     DECISION = enum.auto()
@@ -69,14 +69,21 @@ class WriteState:
         self.stage = Stage.UNSENT
         self.id = b""
         self.seen: Position | None = None  # the log holds no decision on `id` up to here
-        self.exposed_through = 0  # the last round in which something already sent could be decided
+        self._exposures: list[int] = []  # for each request that may have been sent, the last round that it could reach
         self.decision: Decision | None = None
         self.error: Error | None = None  # why it was withdrawn or given up
+        self.witness: Callable[[bytes], bool] | None = None  # must accept an id before anything is sent under it
+        self.before_sending: Callable[[bytes], None] | None = None  # is given the id
 
     @property
     def may_land(self) -> bool:
         """Whether it is waiting for the log to tell."""
         return self.stage is Stage.IN_DOUBT or self.stage is Stage.WITHDRAWING
+
+    @property
+    def exposed_through(self) -> int:
+        """The last round in which something already sent could be decided."""
+        return max(self._exposures, default=0)
 
     @property
     def has_ended(self) -> bool:
@@ -88,16 +95,19 @@ class WriteState:
             if not self.id or at.round + 1 not in window_of(self.id):
                 self.id = new_id()
             self.seen = at
+            if self.witness and not self.witness(self.id):
+                self.withdraw(Error("Its caller has gone, so nothing was written."))
 
     def note_sent(self, through: int) -> Callable[[], None]:
         """Call it before the request leaves. Call what it gives only if it is certain that no byte did."""
-        before = self.exposed_through
-        if self.stage is not Stage.WITHDRAWING:  # a cancellation that lands late changes nothing
-            self.exposed_through = max(before, through)
+        through *= self.stage is not Stage.WITHDRAWING  # a cancellation that lands late changes nothing
+        if through and self.before_sending:
+            self.before_sending(self.id)
+        self._exposures.append(through)
         self._on(_Event.SENT)
 
         def undo() -> None:
-            self.exposed_through = before
+            self._exposures.remove(through)
             self._note_if_dead()
 
         return undo
@@ -143,4 +153,6 @@ class WriteState:
 
 def in_doubt(write_id: bytes, cause: Error) -> OutcomeUnknown:
     id = write_id.hex()
-    return OutcomeUnknown(f"The write may or may not be saved; `bucketlog outcome {id}` settles it. {cause}", id)
+    doubt = OutcomeUnknown(f"The write may or may not be saved; `bucketlog outcome {id}` settles it. {cause}", id)
+    doubt.__cause__ = cause
+    return doubt

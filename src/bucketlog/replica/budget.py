@@ -1,17 +1,18 @@
-"""The store's budget for polls, and the pace at which it lets each machine poll. Both come from one system record."""
+"""The store's budget for polls, and the pace at which it lets each machine poll.
+
+Both come from one system record. Whoever makes a round copies the pace into `head`, so followers never read it.
+"""
 
 from typing import Final
 
 import msgspec
 
-from bucketlog.local.view import LocalView
-from bucketlog.protocol.frames import Frame, key_mark
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Writes, version_of
+from bucketlog.protocol.records import SYSTEM, State, Writes, version_of
 from bucketlog.tuning import Tuning
 
-_KEY: Final = SYSTEM + b"polling"
-_MARK: Final = key_mark(_KEY)
+POLLING_KEY: Final = SYSTEM + b"polling"
+_FAR_S: Final = 0.12
 
 
 class Polling(msgspec.Struct, frozen=True):
@@ -21,32 +22,39 @@ class Polling(msgspec.Struct, frozen=True):
     machines: float = 0.0  # with an awake checkout
     checkouts: float = 0.0  # awake
     counted_at: float = 0.0  # by the bucket's clock
+    shares: float = 0.0  # the sum of those machines' `share_of_polls`
 
     @classmethod
-    def of(cls, view: LocalView) -> "Polling":
+    def of(cls, state: State) -> "Polling":
+        return cls.decode(entry[0] if (entry := state.get(POLLING_KEY)) else None)
+
+    @classmethod
+    def decode(cls, value: bytes | None) -> "Polling":
         try:
-            return msgspec.json.decode(entry[0], type=cls) if (entry := view.get(_KEY)) else cls()
+            return msgspec.json.decode(value or b"{}", type=cls)
         except msgspec.DecodeError:
             return cls()
 
-    def replacing(self, view: LocalView, message: str) -> Request:
-        writes = Writes([_KEY], [msgspec.json.encode(self)])
-        return Request(writes, expect=[(_KEY, version_of(view, _KEY))], message=message)
+    def replacing(self, state: State, message: str) -> Request:
+        writes = Writes([POLLING_KEY], [msgspec.json.encode(self)])
+        return Request(writes, expect=[(POLLING_KEY, version_of(state, POLLING_KEY))], message=message)
 
     def polls_per_s(self, tuning: Tuning) -> float:
         """The default grows with the fleet, so that a bill is in proportion to those whom it serves."""
         by_size = tuning.polls_per_checkout * self.checkouts
         return self.budget or min(tuning.most_polls_per_s, max(tuning.least_polls_per_s, by_size))
 
-    def pace_s(self, tuning: Tuning) -> float:
-        """Seconds between one machine's polls."""
-        return max(tuning.quickest_poll_s, self.machines / self.polls_per_s(tuning))
+    def pace_ms(self, tuning: Tuning) -> int:
+        """Between the polls of a machine with one share; 0 if the budget lets every machine go at the quickest."""
+        is_ample = self.machines <= self.polls_per_s(tuning) * tuning.quickest_poll_s / 2
+        pace_s = max(tuning.quickest_poll_s, (self.shares or self.machines) / self.polls_per_s(tuning))
+        return 0 if is_ample else round(1000 * pace_s)
 
 
-def uncounted_pace_s(poll_s: float, tuning: Tuning) -> float:
-    """Without a count of machines. Checkouts of release 0.1.0 may have counted each other, which gives `poll_s`."""
-    return poll_s if poll_s > 1 else tuning.quickest_poll_s
+def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:
+    """A poll is worth more where many checkouts share it, and where the link already makes every commit late."""
+    return float(checkouts**tuning.sharing_exponent) * (tuning.far_share if distance_s > _FAR_S else 1)
 
 
-def may_change_polling(frame: Frame) -> bool:
-    return frame.may_change_system and frame.may_change(_MARK)
+def machine_pace_s(pace_ms: int, checkouts: int, distance_s: float, tuning: Tuning) -> float:
+    return pace_ms / 1000 / share_of_polls(checkouts, distance_s, tuning) or tuning.quickest_poll_s

@@ -4,12 +4,12 @@ The news is the last reply that any of them had, with the moment at which its re
 reply of one's own that is as old, because its checksum covers everything that could make it mean something else:
 the store, the bucket's address, and the boot whose clock dated it. The folder is one user's alone.
 
-The rota only saves requests. It says who polled last, and who will look soonest if that process stops.
 No lock is held and no file is waited for. Whatever is missing, torn or damaged reads as no news.
 """
 
+import enum
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, TypeVar
@@ -24,16 +24,28 @@ from bucketlog.local.copy import Confirmation
 from bucketlog.local.machine_cache import LISTENERS, SharedFiles, private_folder
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.head import HeadHeader, continuation
+from bucketlog.protocol.position import Position
+from bucketlog.replica.schedule import Rota
 from bucketlog.wakeups import Wakeups
 
 T = TypeVar("T")
 
-_KEPT_BYTES: Final = 48 << 10  # of older rounds, for a process that has not looked for a while,
-_KEPT_POSTS: Final = 3  # or this many times what is being added
+_KEPT_BYTES: Final = 32 << 10  # of older rounds, for a process that has not looked for a while
+_UNHEARD_BYTES: Final = _KEPT_BYTES // 2  # then all are woken, while the news still reaches back to them
 _MOST_BYTES: Final = 8 << 20
-_WAKING_CROWD, _CROWDED_WAKE_S = 100, 0.25
+_CROWDED_WAKE_S: Final = 0.25  # a burst has a dozen rounds a second, and waking all for each would fill the cores
+_COUNT_EVERY_S: Final = 2.0
 _RACING_S: Final = 2.0  # newer news may be replaced after this long, since the bucket may have been rolled back
+
+
+class Interest(enum.Enum):
+    """For which rounds a process is woken. Each includes those after it."""
+
+    ALL = "a"
+    SYSTEM = "s"  # those that change jobs or leases
+    IDLE = "i"  # the same, and it need not hear soon that there have been none
+    VERDICTS = "v"  # those that decide its own writes
 
 
 class News(Struct, frozen=True, array_like=True, gc=False):
@@ -42,22 +54,21 @@ class News(Struct, frozen=True, array_like=True, gc=False):
     sent_at: float
     sent_wall: float
     heard_at: float
-    woke_at: float  # when the others were last woken,
-    woke_round: int  # and for which round
-    frames: bytes  # as in `head`: the newest first, and the last may be cut short
+    woke_at: float  # when all were last woken,
+    woke_bytes: tuple[int, int]  # and how long the log was the time before, and then
+    is_system_unheard: bool  # jobs or leases have changed since then, or the log has grown far
+    log: bytes  # up to the header's position
 
     def confirmation(self) -> Confirmation:
-        return Confirmation(self.header.position, self.etag, self.sent_at, self.sent_wall, self.header.history_round)
+        return Confirmation.of(self.header, self.etag, self.sent_at, self.sent_wall)
 
-
-class Rota(Struct, array_like=True, gc=False):
-    poller: str = ""
-    polled_at: float = -math.inf  # when it sent its last poll in the background
-    pace_s: float = 0.0  # the store's, as it had read it
-    failure_share: float = 0.0  # of the machine's recent polls
-    deputy: str = ""
-    deputy_at: float = -math.inf  # when it will look again
-    asked_at: float = -math.inf  # when a writer last sent a poll that others may wait for
+    def frames_after(self, held: Position) -> list[Frame]:
+        """Raises `Corrupt` unless they take a copy from there to this news."""
+        at = self.header.position
+        frames = continuation(held, self.log[max(0, len(self.log) - (at.log_bytes - held.log_bytes)) :])
+        if (frames[-1].chain if frames else held.chain) != at.chain:
+            raise Corrupt("the machine's news does not continue the copy")
+        return frames
 
 
 class Bulletin:
@@ -67,27 +78,53 @@ class Bulletin:
         self._env = env
         self._files = files
         self._wakeups = wakeups
-        self._news, self._rota = f"news of {group}", f"rota of {group}"
+        self._group = group
         self.name = name
-        self.listen, self.leave = wakeups.listen, wakeups.leave
-        self.can_post = True  # if not, others must not rely on this process's polls
+        self.leave = wakeups.leave
+        self._can_post = True  # if not, others must not rely on this process's polls
+        self._counted_at, self._awake, self._neighbours = -math.inf, set[str](), 0
+        self._is_crowded = False
 
     @classmethod
-    def of(cls, client: BucketClient, files: SharedFiles, folder: Path, store_id: bytes) -> "Bulletin | None":
+    def of(
+        cls, client: BucketClient, files: SharedFiles, folder: Path, store_id: bytes, tag: bytes
+    ) -> "Bulletin | None":
         """None if the machine has no usable cache."""
         env = client.env
         if not (files.pool and (listeners := private_folder(env, LISTENERS))):
             return None
         group = xxh3_128_hexdigest(pack((store_id, client.bucket.address(), env.boot_id())))
-        name = f"{xxh32_hexdigest(bytes(folder))}-{env.random.randbytes(8).hex()}"
-        return cls(env, files, env.wakeups(listeners, group, name), group, name)
+        name = f"{xxh32_hexdigest(bytes(folder))}-{tag.hex()}"
+        return cls(env, files, env.wakeups(listeners, group), group, name)
+
+    def listen(self, interest: Interest | None, wake: Callable[[], None]) -> None:
+        if interest:
+            self._wakeups.listen(
+                f"{self.name}-{(Interest.SYSTEM if interest is Interest.IDLE else interest).value}", wake
+            )
+        else:
+            self.leave()
+
+    def others_awake(self) -> set[str]:
+        """The checkouts of the machine's other processes that are awake."""
+        if not 0 <= self._env.now() - self._counted_at < _COUNT_EVERY_S:
+            others = [name for name in self._wakeups.listeners() if not name.startswith(self.name)]
+            self._awake = {name.partition("-")[0] for name in others if not name.endswith(Interest.VERDICTS.value)}
+            self._counted_at, self._neighbours = self._env.now(), len(others)
+        return self._awake
 
     def awake_checkouts(self) -> int:
-        return len({name.partition("-")[0] for name in (self.name, *self._wakeups.listeners())})
+        """This one included."""
+        return len(others := self.others_awake()) + (self.name.partition("-")[0] not in others)
+
+    @property
+    def _is_unheard(self) -> bool:
+        """A burst's news is large, and not worth writing for nobody."""
+        return self._is_crowded and not self._neighbours
 
     def news(self) -> News | None:
         """None unless it is younger than a checkout's own last poll could be."""
-        news = self._read(self._news, News)
+        news = None if self._is_unheard else self.read("news", News)
         if news is None or news.sent_at > self._env.now():
             return None
         is_recent = self._env.age_s(Moment(news.sent_at, news.sent_wall)) < self._env.tuning.idle_poll_s
@@ -95,37 +132,56 @@ class Bulletin:
 
     def post(self, header: HeadHeader, frames: Sequence[Frame], confirmation: Confirmation) -> None:
         """Tell of a reply to this process. `frames` end at its position."""
-        now, old, position = self._env.now(), self.news(), header.position
-        is_outrun = old and (old.header.position.round, old.sent_at) >= (position.round, confirmation.sent_at)
+        self._is_crowded = header.combining.crowd >= self._env.tuning.burst_crowd
+        if self._is_unheard:
+            return
+        now, old, at = self._env.now(), self.news(), header.position
+        is_outrun = old and (old.header.position.round, old.sent_at) >= (at.round, confirmation.sent_at)
         if old and is_outrun and now - old.heard_at < _RACING_S:
             return
-        frames, older = [frame for frame in frames if frame.round > header.history_round], b""
+        frames = [frame for frame in frames if frame.round > header.history_round and frames[-1].chain == at.chain]
+        log, woke_at, woke_bytes, is_system = b"", -math.inf, (0, 0), True
         if old and old.header.history_round == header.history_round:  # or it may hold what must now be erased
             before = old.header.position
             added = [frame for frame in frames if frame.round > before.round]
-            if before == position or (added and added[0].follows(before)):
-                frames, older = added, old.frames
-        newer = b"".join([frame.data for frame in reversed(frames)])
-        kept = (newer + older)[: min(_MOST_BYTES, max(_KEPT_BYTES, _KEPT_POSTS * len(newer)))] if newer else older
-        woke = (old.woke_at, old.woke_round) if old else (-math.inf, -1)
-        # A crowd's writers look for their own verdicts, and would wake everyone for each of a dozen rounds a second.
-        is_too_soon = header.combining.crowd >= _WAKING_CROWD and now - woke[0] < _CROWDED_WAKE_S
-        if wakes := woke[1] != position.round and not is_too_soon:
-            woke = now, position.round
-        news = News(header, confirmation.etag, confirmation.sent_at, confirmation.sent_wall, now, *woke, kept)
-        self.can_post = self._files.write(self._news, pack(news))
-        if self.can_post and wakes:
-            self._wakeups.wake_others()
+            if before == at or (added and added[0].follows(before)):
+                frames, log, woke_at, woke_bytes = added, old.log, old.woke_at, old.woke_bytes
+                is_system = old.is_system_unheard or any(frame.may_change_system for frame in frames)
+                is_system |= before.log_bytes // _UNHEARD_BYTES != at.log_bytes // _UNHEARD_BYTES
+        log += b"".join([frame.data for frame in frames])
+        log = log[-min(_MOST_BYTES, max(_KEPT_BYTES, at.log_bytes - woke_bytes[0])) :]
+        woken = set[Interest]()
+        if woke_bytes[1] != at.log_bytes and not (self._is_crowded and now - woke_at < _CROWDED_WAKE_S):
+            woken = {Interest.ALL, Interest.SYSTEM} if is_system else {Interest.ALL}
+            woke_at, woke_bytes, is_system = now, (woke_bytes[1], at.log_bytes), False
+        told = confirmation.etag, confirmation.sent_at, confirmation.sent_wall
+        self._can_post = self.write("news", News(header, *told, now, woke_at, woke_bytes, is_system, log))
+        if self._can_post and (woken or frames):
+            self._wake(woken, frames)
+
+    def _wake(self, interests: set[Interest], frames: Sequence[Frame]) -> None:
+        endings, ids = tuple(interest.value for interest in interests), b"".join(map(Frame.id_bytes, frames))
+
+        def is_concerned(name: str) -> bool:
+            with suppress(ValueError, IndexError):
+                return name.endswith(endings) or bytes.fromhex(name.split("-")[1]) in ids
+            return False
+
+        self._wakeups.wake_others(is_concerned)
 
     def rota(self) -> Rota:
-        return self._read(self._rota, Rota) or Rota()
+        return Rota() if self._is_unheard else self.read("rota", Rota) or Rota()
 
     def sign(self, rota: Rota) -> None:
-        if self.can_post:
-            self._files.write(self._rota, pack(rota))
+        if self._can_post and not self._is_unheard:
+            self.write("rota", rota)
 
-    def _read(self, name: str, kind: type[T]) -> T | None:
-        with suppress(Corrupt):
-            if data := self._files.read(name) or self._files.read(name):  # the first may have met a write
+    def write(self, topic: str, content: object) -> bool:
+        return self._files.write(f"{topic} of {self._group}", pack(content))
+
+    def read(self, topic: str, kind: type[T]) -> T | None:
+        name = f"{topic} of {self._group}"
+        with suppress(Corrupt):  # the first read may meet a write
+            if data := self._files.read(name) or self._files.read(name):
                 return unpack(data, kind)
         return None

@@ -4,13 +4,12 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
-from itertools import groupby
 
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.protocol import divergence
-from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.replica.rounds import read_attachments, read_rounds
@@ -20,7 +19,9 @@ from bucketlog.tasks import Progress
 # A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
 # The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.
 _REPLAY_COST_PER_BYTE = 16
+_FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
+_BATCH_ATTACHED_BYTES = 8 << 20
 
 
 class CatchUp:
@@ -36,8 +37,10 @@ class CatchUp:
         self.limit_bytes_per_s: float | None = None
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
+        if confirmation and not frames:
+            self._local.confirm(confirmation)
         for batch in _split_after_attachments(frames):
-            attachments = await read_attachments(self._objects, store_id, batch[-1:])
+            attachments = await read_attachments(self._objects, store_id, batch)
             is_last = batch[-1] is frames[-1]
             self._local.append(batch, attachments, confirmation if is_last else None)
             if is_last and confirmation:
@@ -46,10 +49,13 @@ class CatchUp:
                 await self._bound_the_tail(batch)
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
-        """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later."""
+        """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.
+
+        One large commit does not make a long replay.
+        """
         tuning = self._client.env.tuning
         changes = sum(frame.change_count for frame in applied)
-        self._tailfuls += max(changes / tuning.tail_changes, len(applied) / tuning.tail_rounds)
+        self._tailfuls += max(min(0.5, changes / tuning.tail_changes), len(applied) / tuning.tail_rounds)
         if self._tailfuls >= 1 and self._local.needs_compacting():
             self._tailfuls, self.left_uncompacted = 0.0, True
             with suppress(Corrupt):  # whoever next reads the damaged file starts the repair
@@ -69,6 +75,15 @@ class CatchUp:
 
         client, local, progress, limit = self._client, self._local, self.progress, self.limit_bytes_per_s
         await restore(client, local, head, confirmation, repair=repair, progress=progress, limit_bytes_per_s=limit)
+
+    async def fetch_ahead(self, key: str, store_id: bytes) -> None:
+        """An attachment, or the parts of a manifest."""
+        from bucketlog.replica.restore import fetch_parts
+
+        if "/snapshots/" in key:
+            await fetch_parts(self._client, self._local, key)
+        else:
+            await self._objects.fetch_ahead(key, partial(attachment_payload, store_id))
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
         """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
@@ -134,31 +149,28 @@ class CatchUp:
         later = [snapshot for snapshot in snapshots if snapshot.position.round >= held.round] or snapshots[-1:]
         spared_bytes = snapshots[-1].position.log_bytes - held.log_bytes
         spared_bytes += snapshots[-1].attached_bytes - later[0].attached_bytes  # at least
-        return spared_bytes * _REPLAY_COST_PER_BYTE > snapshots[-1].size + self._client.env.tuning.replay_bias_bytes
+        cost_per_byte = 1 if self._client.latency_s > _FULL_LINK_S else _REPLAY_COST_PER_BYTE
+        return spared_bytes * cost_per_byte > snapshots[-1].size + self._client.env.tuning.replay_bias_bytes
 
     async def _replay(self, held: Position, head: Head) -> bool:
         """False on meeting a reset that only a restore can pass."""
-        async with aclosing(read_rounds(self._objects, head, held.round)) as batches:
+        async with aclosing(read_rounds(self._objects, head, held.round, after_bytes=held.log_bytes)) as batches:
             async for frames in batches:
                 divergence.require_follows(held, frames[0])
-                for is_reset, group in groupby(frames, lambda frame: frame.is_reset):
-                    if not is_reset:
-                        await self.apply(list(group), held.store_id, None)
-                    elif not all([await self._pass(reset) for reset in group]):
-                        return False
+                if any(frame.needs_snapshot for frame in frames):
+                    return False
+                await self.apply(frames, held.store_id, None)
                 held = frames[-1].position(held.store_id)
         return True
 
-    async def _pass(self, reset: Frame) -> bool:
-        with suppress(Corrupt):  # a restore replaces the damaged files too
-            return await self._client.env.offload(partial(self._local.pass_reset, reset))
-        return False
-
 
 def _split_after_attachments(frames: list[Frame]) -> Iterator[list[Frame]]:
-    """So that only one round's attachments are in memory at a time."""
-    start = 0
+    """Few attachments are in memory at a time. With one, a far checkout would fall ever further behind a busy log."""
+    start = size = 0
     for end, frame in enumerate(frames, 1):
-        if frame.has_attachments or end == len(frames):
+        for _, note in frame.commit_notes() if frame.has_attachments else ():
+            if note.attachment:
+                size += note.outline.size if note.outline else _BATCH_ATTACHED_BYTES
+        if size >= _BATCH_ATTACHED_BYTES or end == len(frames):
             yield frames[start:end]
-            start = end
+            start, size = end, 0

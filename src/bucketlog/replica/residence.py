@@ -4,26 +4,30 @@ import asyncio
 import os
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
-from datetime import datetime
 from pathlib import Path
+
+from msgspec import Struct, json
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, Unknown
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt, NotLive, Unavailable
+from bucketlog.errors import Corrupt, NeedsUpgrade, NotLive, Unavailable
+from bucketlog.local.disk import replace_file
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, kind_of
+from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, kind_of
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.places import FORWARD_BYTES, Closed, Forward, Home, home_of, with_home
+from bucketlog.protocol.places import FORWARD_BYTES, Closed, Forward, Home
 
 _OPENING_WAIT_S = 4.0
+_NOTICE_S = 2.0
+_NOTE = "home"
 
 
 async def anchored_at(client: BucketClient) -> float | None:
     """When the anchor was written at this place, by its server's clock. None if it is not listed."""
     entry = await client.listed(names.ANCHOR)
-    return datetime.fromisoformat(entry.modified).timestamp() if entry else None
+    return entry.modified if entry else None
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -32,7 +36,8 @@ async def has_remains(client: BucketClient) -> bool:
         async for entries in client.pages(trace):
             if any(entry.key != names.ANCHOR and (entry.key == trace or trace.endswith("/")) for entry in entries):
                 return True
-    return False
+    # The anchor shows up a listing that is falsely empty.
+    return bool(await client.listed(names.ANCHOR)) and len(await client.whole_listing(names.LINEAGES)) != 1
 
 
 async def new_home(client: BucketClient) -> Home:
@@ -52,66 +57,108 @@ async def is_at(client: BucketClient, home: Home) -> bool:
     return home.endpoint == client.bucket.endpoint or await anchored_at(client) == home.anchored_at
 
 
-def not_home(bucket: Bucket, home: Home) -> NotLive:
+async def original_of(client: BucketClient, home: Home | None) -> Home | None:
+    """The home that a place's `head` names, if that place is only a copy of it."""
+    return home if home and not await is_at(client, home) else None
+
+
+def describe_copy(bucket: Bucket, home: Home) -> tuple[str, str]:
+    """What it is, and what to do."""
     server = "" if home.endpoint == bucket.endpoint else f" on {home.endpoint or 'AWS'}"
-    return NotLive(
+    return (
         f"{bucket.url} is a {'backup' if home.is_backup else 'copy'} of the store at {home.url}{server}, "
-        "so it takes no write, lease or job. Nothing was written",
-        advice=f"Work in the original. If that is lost, `bucketlog recover --to {bucket.url}` makes this one live.",
+        "so it takes no write, lease or job",
+        f"Work in the original. If that is lost, `bucketlog recover --to {bucket.url}` makes this one live.",
     )
 
 
+def not_home(bucket: Bucket, home: Home) -> NotLive:
+    problem, advice = describe_copy(bucket, home)
+    return NotLive(f"{problem}. Nothing was written", advice=advice)
+
+
+def require_format(bucket: Bucket, head: Head) -> None:
+    if head.format != FORMAT_VERSION:
+        raise NeedsUpgrade(
+            f"{bucket.url} is in format {head.format}, which this release only reads. Nothing was written",
+            advice="Run `bucketlog upgrade`, after which older releases stop.",
+        )
+
+
+class Whereabouts(Struct, frozen=True):
+    """What a checkout last found at its place. Once `head` is lost, nothing else tells the store from a copy."""
+
+    url: str
+    endpoint: str
+    is_home: bool
+    home: Home | None = None  # as `head` named it
+
+    def home_for(self, bucket: Bucket) -> Home | None:
+        """Under the name by which this checkout reached it."""
+        if self.home and self.url != bucket.url:  # it has followed the store here since
+            return Home(bucket.url, self.endpoint, 0)
+        return Home(self.url, self.endpoint, self.home.anchored_at if self.home else 0) if self.is_home else self.home
+
+
+async def note_whereabouts(client: BucketClient, folder: Path, home: Home | None) -> bool:
+    """Whether the client's place is the home that its `head` names. The checkout remembers both."""
+    found = Whereabouts(client.bucket.url, client.bucket.endpoint, not await original_of(client, home), home)
+    with suppress(OSError):
+        replace_file(folder / _NOTE, json.encode(found), str(client.env.process_id()))
+    return found.is_home
+
+
+def recall_whereabouts(folder: Path) -> Whereabouts | None:
+    with suppress(OSError, ValueError):
+        if (note := (folder / _NOTE).read_bytes()).startswith(b"s3://"):  # as earlier releases wrote it
+            url, _, endpoint = os.fsdecode(note).partition(" ")
+            return Whereabouts(url, endpoint, is_home=True)
+        return json.decode(note, type=Whereabouts)
+    return None
+
+
 class Residence:
-    """Keeps writes away from a copy. A checkout examines its place once, and each round looks at `head` again."""
+    """Keeps writes away from a copy. What a checkout has found holds only while `head` names the same home."""
 
     def __init__(self, client: BucketClient, folder: Path) -> None:
         self._client = client
-        self._note = folder / "home"
+        self._folder = folder
         self._examining = asyncio.Lock()
         self._approved: Bucket | None = None
-        self._unrecorded: Home | None = None  # to be named in a `head` that names none
+        self._home: Home | None = None  # that was found to be there
+        self._noticed: Home | None = None
 
     async def require(self, whole_head: Callable[[], Awaitable[Head]]) -> None:
-        """Raises `NotLive` at a copy, before anything is sent."""
+        """Raises `NotLive` at a copy, before anything is sent. A place that has become one is caught by `examine`."""
         if self._approved is self._client.bucket:
             return
         async with self._examining:
-            with suppress(OSError):
-                if self._note.read_bytes() == self._address():
-                    self._approved = self._client.bucket
-            if self._approved is not self._client.bucket:
+            bucket, known = self._client.bucket, recall_whereabouts(self._folder)
+            if known and known.is_home and (known.url, known.endpoint) == (bucket.url, bucket.endpoint):
+                self._approved, self._home = bucket, known.home
+            elif self._approved is not bucket:
                 try:
-                    if home := home_of((await whole_head()).index):
-                        await self.examine(home)
-                    else:
-                        self._unrecorded, self._approved = await new_home(self._client), self._client.bucket
+                    await self.examine((await whole_head()).index)
                 except Unavailable as error:
                     raise Unavailable(f"Nothing was written. {error.problem}", advice=error.advice) from error
 
-    async def examine(self, home: Home) -> None:
-        bucket, address = self._client.bucket, self._address()
-        if not await is_at(self._client, home):
+    async def examine(self, index: Index) -> None:
+        """Before each round. Raises `NotLive` at a copy, and waits for nothing unless the home has changed."""
+        bucket, home = self._client.bucket, index.home
+        if self._approved is bucket and home == self._home:
+            return
+        if not await note_whereabouts(self._client, self._folder, home) and home:
+            self._approved = None
             raise not_home(bucket, home)
-        self._approved = bucket
-        with suppress(OSError):
-            self._note.write_bytes(address)
+        self._approved, self._home = bucket, home
 
-    def admit(self, index: Index) -> Index:
-        """The index for a round that is being built. A store from release 0.1.0 gains its home here."""
-        home, bucket = home_of(index), self._client.bucket
-        if home and not home.is_backup and home.url == bucket.url:
-            return index
-        if home is None and self._unrecorded and self._unrecorded.url == bucket.url:
-            return with_home(index, self._unrecorded)
-        self._approved = None
-        with suppress(OSError):
-            self._note.unlink()
-        if home:
-            raise not_home(bucket, home)
-        return index
-
-    def _address(self) -> bytes:
-        return os.fsencode(f"{self._client.bucket.url} {self._client.bucket.endpoint}")
+    async def notice(self, home: Home | None) -> None:
+        """A checkout that only reads must know the home too, or it could not recover the store. No read waits long."""
+        if home and home != self._noticed:
+            self._noticed, known = home, recall_whereabouts(self._folder)
+            if known is None or known.home != home:
+                with suppress(Unavailable, TimeoutError):
+                    await asyncio.wait_for(note_whereabouts(self._client, self._folder, home), _NOTICE_S)
 
 
 async def find_moved(bucket: Bucket, closed: Closed, env: Environment) -> Bucket | Unknown:
@@ -138,7 +185,7 @@ async def find_moved(bucket: Bucket, closed: Closed, env: Environment) -> Bucket
                 pass
             if env.now() >= give_up_at:
                 break
-            await retry.pause(first_s=0.2, longest_s=0.6)
+            await retry.pause(first_s=0.1, longest_s=0.3)
     if isinstance(reply, Unknown):
         return Unknown(reply.hint, f"the store has moved to {forward.url}: {reply.detail}")
     return Unknown(Hint.FAILED, str(forward))

@@ -14,7 +14,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
 from bucketlog.replica.rounds import read_attachments, read_rounds
-from bucketlog.replica.shared_objects import turn_to_download
+from bucketlog.replica.shared_objects import download_once
 from bucketlog.tasks import Progress, run_all, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
@@ -58,6 +58,15 @@ async def restore(
     await offload(stage.release_downloads)
     del stage  # which pins the files that it replaced
     await offload(local.sweep)
+
+
+async def fetch_parts(client: BucketClient, local: LocalCopy, key: str) -> None:
+    """Those of a manifest that no `head` lists yet. They stay where a restore will find them."""
+    manifest = await client.read(key, partial(decode_manifest, local.files.state().position.store_id))
+    snapshot = SnapshotRef(key, manifest.position, manifest.size, manifest.position.commit + 1)
+    stage = await client.env.offload(partial(StagedCopy, local, snapshot, manifest.parts))
+    await client.env.offload(stage.require_room)
+    await run_all(_Download(client, stage, None, None).lanes())
 
 
 async def view_at(client: BucketClient, local: LocalCopy, head: Head, snapshot: SnapshotRef, round: int) -> LocalView:
@@ -137,11 +146,14 @@ class _Download:
         if await self._env.offload(adopt):
             return
         await self._pace(ref.size)
-        async with turn_to_download(self._client, self._stage.claims, ref.checksum.hex(), _CLAIM_SILENCE_S):
+
+        async def download() -> None:
             if not await self._env.offload(adopt):  # another process may have just fetched it
                 data = await read_part(self._client, ref)
                 # Another lane's failure cancels this one, but the next try should find the part.
                 await to_the_end(self._env.offload(partial(self._stage.save, ref, data)))
+
+        await download_once(self._client, self._stage.claims, ref.checksum.hex(), _CLAIM_SILENCE_S, download)
 
     async def _pace(self, size: int) -> None:
         if self._limit_bytes_per_s:

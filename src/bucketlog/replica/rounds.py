@@ -3,28 +3,33 @@
 import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Iterable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import HistoryGone
+from bucketlog.errors import Corrupt, HistoryGone
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, PAYLOAD_AT
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.segments import SegmentRef, decode_segment
+from bucketlog.protocol.segments import SegmentRef, decode_run, decode_segment
 from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.tasks import in_lanes
 
 Reader = BucketClient | SharedObjects
 
 _READ_AHEAD_BYTES = 16 << 20
 _READ_AHEAD_SEGMENTS = 16
+_MOST_FOR_A_RANGE = 0.9  # of a segment. The whole is of more use to the machine's other checkouts
+_ATTACHMENT_LANES = 32  # most are small, so a far checkout waits on round trips and not on its link
 
 
 async def read_rounds(
-    client: Reader, head: Head, after: int, through: int | None = None
+    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0
 ) -> AsyncGenerator[list[Frame], None]:
     """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
 
-    Raises `Missing` when a segment seems to be gone: start again from a newer head.
+    `after_bytes` is the log's size at `after`, if that is known. Raises `Missing` when a segment seems to be gone:
+    start again from a newer head.
     """
     last = head.position.round if through is None else min(through, head.position.round)
     if after >= last:
@@ -36,12 +41,26 @@ async def read_rounds(
     wanted = deque(
         ref for ref in head.index.segments if max(ref.first_round, after + 1) <= min(ref.last_round, last_sealed)
     )
+    starts = head.segment_starts() if after_bytes and wanted else {}
+
+    async def read(ref: SegmentRef) -> list[Frame]:
+        """A follower that is behind holds the start of its first segment, and `head` has the end of its last."""
+        if starts and isinstance(client, SharedObjects):
+            is_cut = ref.last_round >= first_inline and head.frames
+            end = head.frames[0].start - starts[ref.key] if is_cut else ref.size - ENVELOPE_BYTES
+            span = range(PAYLOAD_AT + max(0, after_bytes - starts[ref.key]), PAYLOAD_AT + end)
+            ends = max(after + 1, ref.first_round), head.frames[0].previous if is_cut else ref.last_chain
+            if 0 < len(span) < ref.size * _MOST_FOR_A_RANGE - ENVELOPE_BYTES:
+                with suppress(Corrupt):
+                    return await client.read_range(ref.key, span, partial(decode_run, *ends))
+        return await read_segment(client, head.position.store_id, ref)
+
     reading: deque[tuple[int, asyncio.Task[list[Frame]]]] = deque()
     try:
         while wanted or reading:
             while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < _READ_AHEAD_BYTES:
                 ref = wanted.popleft()
-                reading.append((ref.size, asyncio.create_task(read_segment(client, head.position.store_id, ref))))
+                reading.append((ref.size, asyncio.create_task(read(ref))))
             frames = await reading.popleft()[1]
             yield [frame for frame in frames if after < frame.round <= last_sealed]
     finally:
@@ -65,4 +84,11 @@ async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list
 async def read_attachments(client: Reader, store_id: bytes, frames: Iterable[Frame]) -> dict[str, bytes]:
     """The payloads that `Frame.changes` needs for these frames."""
     decode = partial(attachment_payload, store_id)
-    return {key: await client.read(key, decode) for frame in frames for key in frame.attachment_keys()}
+    payloads = {key: b"" for frame in frames for key in frame.attachment_keys()}
+
+    async def read(key: str) -> None:
+        payloads[key] = await client.read(key, decode)
+
+    if payloads:
+        await in_lanes(list(payloads), read, min(len(payloads), _ATTACHMENT_LANES))
+    return payloads

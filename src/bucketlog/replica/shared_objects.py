@@ -1,23 +1,25 @@
 """Lets one process of a machine download an object for all of them."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, closing, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
 from functools import partial
 from typing import Final, TypeVar
 
 from xxhash import xxh3_128_hexdigest
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
+from bucketlog.bucket.interface import Fetched
 from bucketlog.errors import Corrupt
 from bucketlog.local.machine_cache import PartPool, SharedFiles
 
 T = TypeVar("T")
 
 _BEATS_PER_SILENCE: Final = 4
-_PATIENCE_S: Final = 30.0
+_FIRST_TRY_AFTER_S: Final = 0.6
+_WAIT_GROWTH: Final = 4
 _LOOK_AGAIN_S: Final = 0.02
-_OBJECT_SILENCE_S: Final = 0.3  # about a poll
+_SILENCE_S: Final = 0.3  # about a poll
 _IN_THREAD_BYTES: Final = 1 << 20
 
 
@@ -28,43 +30,89 @@ class SharedObjects:
         self._client = client
         self._files = files
         self._store = store_id.hex()
+        self._fetching: dict[str, asyncio.Event] = {}
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
-        if (pool := self._files.pool) is None:
-            return await self._client.read(key, decode)
-        if held := self._held(key, decode):
-            return held[0]
-        async with turn_to_download(self._client, pool, xxh3_128_hexdigest(key.encode()), _OBJECT_SILENCE_S):
-            if held := self._held(key, decode):
-                return held[0]
-            data, decoded = await self._client.read(key, lambda data: (data, decode(data)))
-            add = partial(self._files.add, f"{self._store} {key}", data)
-            add() if len(data) < _IN_THREAD_BYTES else await self._client.env.offload(add)
-        return decoded
+        if fetched := self._fetching.get(key):  # it has this very link, so no second try could be quicker
+            await fetched.wait()
+        return await self._read(key, decode)
 
-    def _held(self, key: str, decode: Callable[[bytes], T]) -> tuple[T] | None:
-        with suppress(Corrupt):
-            if data := self._files.read(f"{self._store} {key}"):
-                decoded = decode(data)
-                self._client.note_progress(key)
-                return (decoded,)
-        return None
+    async def fetch_ahead(self, key: str, check: Callable[[bytes], object]) -> None:
+        """Into the cache, unless there is none or another process is seeing to it."""
+        if self._files.pool and (claim := self._files.pool.claim(xxh3_128_hexdigest(f"ahead {key}".encode()))):
+            self._fetching[key] = asyncio.Event()
+            try:
+                await self._read(key, check)
+            finally:
+                self._fetching.pop(key).set()
+                claim.close()
+
+    async def share(self, name: str, data: bytes) -> None:
+        add = partial(self._files.add, f"{self._store} {name}", data)
+        add() if len(data) < _IN_THREAD_BYTES else await self._client.env.offload(add)
+
+    async def _read(self, key: str, decode: Callable[[bytes], T]) -> T:
+        return await self._once(key, decode, partial(self._client.read, key, lambda data: (data, decode(data))))
+
+    async def read_range(self, key: str, span: range, decode: Callable[[bytes], T]) -> T:
+        """One try. Raises `Corrupt` after any failure, which then proves nothing."""
+
+        async def download() -> tuple[bytes, T]:
+            reply = await self._client.bucket.get(key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S)
+            data = reply.body if isinstance(reply, Fetched) else b""
+            return data, decode(data)
+
+        return await self._once(f"{key} {span}", decode, download)
+
+    async def _once(
+        self, name: str, decode: Callable[[bytes], T], download: Callable[[], Awaitable[tuple[bytes, T]]]
+    ) -> T:
+        def held() -> tuple[T] | None:
+            with suppress(Corrupt):
+                if data := self._files.read(f"{self._store} {name}"):
+                    return (decode(data),)
+            return None
+
+        async def obtain() -> tuple[T]:
+            if found := held():
+                return found
+            data, decoded = await download()
+            await self.share(name, data)
+            return (decoded,)
+
+        pool, claim = self._files.pool, xxh3_128_hexdigest(name.encode())
+        found = held() or await (download_once(self._client, pool, claim, _SILENCE_S, obtain) if pool else obtain())
+        self._client.note_progress(name)
+        return found[0]
 
 
-@asynccontextmanager
-async def turn_to_download(client: BucketClient, claims: PartPool, name: str, silence_s: float) -> AsyncIterator[None]:
-    """Waits for another process that is downloading the same, unless it is stopped, failing or far too slow."""
+async def download_once(
+    client: BucketClient, claims: PartPool, name: str, silence_s: float, obtain: Callable[[], Awaitable[T]]
+) -> T:
+    """Runs `obtain` after another process that is downloading the same, unless that is stopped, failing or slower.
+
+    Only trying can show that it is slower. So one of the machine's waiters tries, for a small share of its wait.
+    """
     now, beat_s = client.env.now, silence_s / _BEATS_PER_SILENCE
     began = heard_at = now()
-    heartbeats = 0
-    while (claim := claims.claim(name)) is None:
-        if (latest := claims.heartbeats(name)) != heartbeats:
-            heartbeats, heard_at = latest, now()
-            client.progress += 1
-        if now() - heard_at > silence_s or now() - began > _PATIENCE_S:
-            yield
-            return
-        await asyncio.sleep(min(beat_s, 0.5, _LOOK_AGAIN_S + (now() - began) / 4))
+    heartbeats, try_after_s, second = 0, _FIRST_TRY_AFTER_S, None
+    try:
+        while (claim := claims.claim(name)) is None:
+            if (latest := claims.heartbeats(name)) != heartbeats:
+                heartbeats, heard_at = latest, now()
+                client.progress += 1
+            if now() - heard_at > silence_s:
+                return await obtain()
+            if (waited_s := now() - began) > try_after_s and (second := second or claims.claim("second")):
+                try_after_s = _WAIT_GROWTH * waited_s
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(waited_s / 2):
+                        return await obtain()
+            else:
+                await asyncio.sleep(min(beat_s, 0.5, _LOOK_AGAIN_S + waited_s / 4))
+    finally:
+        if second:
+            second.close()
 
     async def beat() -> None:
         while True:
@@ -76,6 +124,6 @@ async def turn_to_download(client: BucketClient, claims: PartPool, name: str, si
     with closing(claim):
         beating = asyncio.create_task(beat())
         try:
-            yield
+            return await obtain()
         finally:
             beating.cancel()

@@ -1,22 +1,24 @@
 """What the bucket remembers of rounds that it no longer keeps: a few bytes of each one's chain, and no record.
 
-It tells a checkout that is merely old from one that holds writes which a rolled-back bucket has lost.
+It tells a checkout that is merely old from one that holds writes which a rolled-back bucket has lost. For the newest
+of those rounds it also has receipts, which tell a writer that was held up how its write ended.
 """
 
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Missing
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Missing, garbled
+from bucketlog.bucket.interface import CREATE, Fetched, Stored, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.names import TRAIL
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.receipts import MARK_BYTES, MOST_RECEIPT_BYTES, Receipt
 
-_MARK_BYTES: Final = 4
 _MOST_BYTES: Final = 16 << 20
 
 
@@ -28,57 +30,79 @@ class Stretch(Struct, frozen=True, array_like=True):
 
     @classmethod
     def ending_at(cls, last_round: int, chains: Sequence[bytes]) -> "Stretch":
-        return cls(last_round + 1 - len(chains), b"".join(chain[:_MARK_BYTES] for chain in chains))
+        return cls(last_round + 1 - len(chains), b"".join(chain[:MARK_BYTES] for chain in chains))
 
     @property
     def last_round(self) -> int:
-        return self.first_round + len(self.marks) // _MARK_BYTES - 1
+        return self.first_round + len(self.marks) // MARK_BYTES - 1
 
     def has(self, round: int, chain: bytes) -> bool:
-        at = (round - self.first_round) * _MARK_BYTES
-        return at >= 0 and self.marks[at : at + _MARK_BYTES] == chain[:_MARK_BYTES]
+        at = (round - self.first_round) * MARK_BYTES
+        return at >= 0 and self.marks[at : at + MARK_BYTES] == chain[:MARK_BYTES]
 
     def then(self, later: "Stretch") -> "Stretch":
         """`later` must start at one of these rounds."""
-        earlier = self.marks[: (later.first_round - self.first_round) * _MARK_BYTES]
+        earlier = self.marks[: (later.first_round - self.first_round) * MARK_BYTES]
         return Stretch(self.first_round, earlier + later.marks)
 
 
 class _Trail(Struct, array_like=True):
     stretches: list[Stretch]  # oldest first
+    receipts: list[Receipt] = []  # newest first
 
 
 async def is_on_trail(client: BucketClient, head: Head, held: Position) -> bool | None:
     """Whether the log passed through `held`; None if the trail does not say."""
-    try:
-        trail = await client.read(TRAIL, lambda data: _decode(held.store_id, data))
-    except (Missing, DamagedObject):
-        return None
-    # A rollback may have left the trail of another history, so a stretch counts only up to a place that `head` names.
-    anchors = [ref.position for ref in head.index.snapshots] + [each.fork for each in head.index.lineages if each.fork]
-    for stretch in trail.stretches:
-        if any(stretch.first_round <= held.round <= at.round and stretch.has(at.round, at.chain) for at in anchors):
-            return stretch.has(held.round, held.chain)
-    return None
+    return _has(_proven(await _read(client, head), head), held.round, held.chain)
 
 
-async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch) -> None:
+async def read_receipts(client: BucketClient, head: Head, after: int, through: int) -> list[Receipt]:
+    """Of the rounds in (after, through], up to the first that has none."""
+    trail = await _read(client, head)
+    proven, wanted = _proven(trail, head), (each for each in trail.receipts if after < each.round <= through)
+    by_round = {each.round: each for each in wanted if _has(proven, each.round, each.mark)}
+    receipts: list[Receipt] = []
+    while receipt := by_round.get(after + 1 + len(receipts)):
+        receipts.append(receipt)
+    return receipts
+
+
+async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, receipts: Sequence[Receipt] = ()) -> None:
     async def attempt() -> Stored | Unknown:
         found = await client.bucket.get(TRAIL, timeout_s=REQUEST_TIMEOUT_S)
-        replaces, stretches = CREATE, []  # if it is there after all, the condition fails
+        replaces, old = CREATE, _Trail([])  # if it is there after all, the condition fails
         if isinstance(found, Fetched):
             replaces = found.etag
             try:
-                stretches = _decode(store_id, found.body).stretches
+                old = _decode(store_id, found.body)
             except Corrupt as error:
-                if not await client.is_the_object(TRAIL, found):
-                    return Unknown(Hint.FAILED, f"{TRAIL}: {error}")
-        if any(old.has(new.last_round, new.marks[-_MARK_BYTES:]) for old in stretches):
+                if not await client.is_stored(TRAIL, found):
+                    return garbled(TRAIL, error)
+        is_marked = any(each.has(new.last_round, new.marks[-MARK_BYTES:]) for each in old.stretches)
+        stretches = old.stretches if is_marked else _newest(_joined(old.stretches, new))
+        if (trail := _Trail(stretches, _newest_receipts([*old.receipts, *receipts]))) == old:
             return Stored(replaces)
-        body = wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(_Trail(_newest(_joined(stretches, new)))))
+        body = wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(trail))
         return await client.bucket.put(TRAIL, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
 
     await client.until_answered(Action.WRITE, f"replace {TRAIL}", attempt)
+
+
+async def _read(client: BucketClient, head: Head) -> _Trail:
+    try:
+        return await client.read(TRAIL, lambda data: _decode(head.position.store_id, data))
+    except (Missing, DamagedObject):
+        return _Trail([])
+
+
+def _proven(trail: _Trail, head: Head) -> list[tuple[Stretch, int]]:
+    """A rollback may have left the trail of another history, so a stretch counts only up to a round `head` names."""
+    anchors = [ref.position for ref in head.index.snapshots] + [each.fork for each in head.index.lineages if each.fork]
+    return [(stretch, at.round) for stretch in trail.stretches for at in anchors if stretch.has(at.round, at.chain)]
+
+
+def _has(proven: list[tuple[Stretch, int]], round: int, chain: bytes) -> bool | None:
+    return next((stretch.has(round, chain) for stretch, last in proven if stretch.first_round <= round <= last), None)
 
 
 def _decode(store_id: bytes, data: bytes) -> _Trail:
@@ -96,6 +120,12 @@ def _newest(stretches: list[Stretch]) -> list[Stretch]:
     kept, room = list[Stretch](), _MOST_BYTES
     for stretch in reversed(stretches):
         if marks := stretch.marks[max(0, len(stretch.marks) - room) :]:
-            kept.append(Stretch(stretch.last_round + 1 - len(marks) // _MARK_BYTES, marks))
+            kept.append(Stretch(stretch.last_round + 1 - len(marks) // MARK_BYTES, marks))
             room -= len(marks)
     return kept[::-1]
+
+
+def _newest_receipts(receipts: list[Receipt]) -> list[Receipt]:
+    ordered = sorted(dict.fromkeys(receipts), key=lambda each: -each.round)
+    sizes = accumulate(each.size for each in ordered)
+    return [each for each, size in zip(ordered, sizes, strict=True) if size <= MOST_RECEIPT_BYTES]

@@ -5,7 +5,7 @@ so that round is as quick as any other.
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -14,13 +14,13 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, naming_writes
+from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, Overtaken, naming_writes
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.fold import fold
 from bucketlog.local.merge import newest_by_key, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
-from bucketlog.local.view import Tables
+from bucketlog.local.view import Tables, digest_after
 from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.judge import Judge, RecentRounds
@@ -41,6 +41,7 @@ from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.tasks import Progress
 
 _MOST_UNDONE_BYTES = 1 << 20
+_BUILDS = 4
 _REFOLDS = 2
 _MOST_CARRIED_BYTES = 64 << 20
 _CARRIED_IN_THREAD = 1000
@@ -120,6 +121,14 @@ class Replacement:
         entries = carried.values()
         return Changes(list(carried), [value for value, _ in entries], [version for _, version in entries])
 
+    @property
+    def needs_parts(self) -> bool:
+        return self._undone is None
+
+    def carries_all(self, view: LocalView, commit: int) -> bool:
+        """Whether the digest proves that the carried changes alone make these records of the view's."""
+        return not self.needs_parts and digest_after(view, view.position.digest, self.carried()) == self.digest(commit)
+
     def digest(self, commit: int) -> bytes:
         parts = total_digest(part.ref.at_version(commit) for part in self.parts)
         return digest_bytes(int.from_bytes(parts) + self._moved)
@@ -167,6 +176,8 @@ class Reset(LargeWrite):
         with naming_writes():
             while True:
                 await self._upload(lenders)
+                if self._uploaded and self._records.needs_parts:
+                    self.download = self._uploaded.key, self._uploader.bytes
                 with suppress(_Stale):
                     decision = await checkout.commit(Request(lineage=self.at.lineage), fences, large=self)
                     break
@@ -217,9 +228,18 @@ class Reset(LargeWrite):
         if records.dependents:
             records = records.with_writes(records.dependents.endings(view), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
+        draft.carries_all = records.carries_all(view, commit)
         decide_reset(draft, proposal.id, Note(proposal.author, self._message), uploaded)
         snapshot = uploaded.edit(at, index, self._checkout.client.time(), commit).snapshot
         return draft, replace(index, snapshots=[*index.snapshots, snapshot])
+
+
+async def until_not_overtaken(checkout: Checkout, attempt: Callable[[], Awaitable[Decision]]) -> Decision:
+    """`attempt` builds the parts and commits them. They must be built again if another reset comes first."""
+    for _ in range(_BUILDS - 1):
+        with suppress(Overtaken):
+            return await checkout.repairing(attempt)
+    return await checkout.repairing(attempt)
 
 
 def _hash(key: bytes, value: bytes | None, version: int) -> int:

@@ -2,10 +2,10 @@
 
 import threading
 from collections.abc import Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from functools import partial
 
-from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken, read_rounds
+from bucketlog.checkout import Checkout, Fence, LocalView, read_rounds
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
 from bucketlog.local.merge import select
@@ -16,10 +16,9 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM, Changes
-from bucketlog.resets.reset import Dependents, Replacement, Reset
+from bucketlog.resets.reset import Dependents, Replacement, Reset, until_not_overtaken
 from bucketlog.snapshots.folding import current, in_thread
 
-_TRIES = 4
 _MOST_UNDONE_CHANGES = 20_000
 
 
@@ -42,10 +41,7 @@ async def rewind(
             await checkout.env.offload(partial(records.list_undone, undone))
         return await Reset(checkout, records, message).commit(fences, [lender])
 
-    for _ in range(_TRIES - 1):
-        with suppress(Overtaken):
-            return await checkout.repairing(attempt)
-    return await checkout.repairing(attempt)
+    return await until_not_overtaken(checkout, attempt)
 
 
 async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:

@@ -10,7 +10,8 @@ from bucketlog.bucket.client import DamagedObject, Missing
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.format_1 import old_index
 from bucketlog.protocol.frames import Frame, decode_frames, whole_frames
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
@@ -34,13 +35,14 @@ class Salvage:
         self._checkout = checkout
         self._client = checkout.client
         self._spans: list[_Span] = []
+        self._listed: set[str] = set()
         self.rewinds: list[Lineage] = []  # that it has passed
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
     async def run(self, damaged_head: bytes, *, may_skip: bool) -> None:
         """With `may_skip`, a snapshot can bridge rounds that are gone, though nothing proves that it follows."""
         after = self._checkout.position.round
-        named = [(names.round_of(entry.key) or 0, entry.key) for entry in await self._client.listing(names.LINEAGES)]
+        named = [(names.round_of(key) or 0, key) for key in await self._stored_keys()]
         self.highest_round, self._spans = max([self.highest_round, *(round for round, _ in named)]), []
         later = [key for round, key in sorted(named) if round > after]
         await in_lanes([key for key in later if "/segments/" in key], self._note_segment)
@@ -51,14 +53,22 @@ class Salvage:
                 await self._follow_spans()
                 break
 
+    async def _stored_keys(self) -> set[str]:
+        """Every store has an anchor, so a listing that hides one which can be read is no listing of this place."""
+        client = self._client
+        self._listed = {entry.key for entry in await client.whole_listing(names.LINEAGES)}
+        if names.ANCHOR not in self._listed and await client.listed(names.ANCHOR):
+            raise client.unavailable(f"list all of {client.bucket.url}/{names.LINEAGES}")
+        return self._listed
+
     @asynccontextmanager
     async def _unless_lost(self) -> AsyncIterator[None]:
         try:
             yield
-        except Corrupt:
+        except DamagedObject:
             pass
-        except Missing as missing:
-            if await self._client.listed(missing.key):
+        except Missing as missing:  # if listings keep naming it, they may be garbling the name of a sound object
+            if missing.key in self._listed and missing.key in await self._stored_keys():
                 raise
 
     async def _read(self, key: str) -> list[Frame]:
@@ -70,8 +80,8 @@ class Salvage:
         async with self._unless_lost():
             try:
                 self._note(await self._read(key), key)
-            except DamagedObject:
-                await self._note_remains(await self._client.read(key, bytes))
+            except DamagedObject as damaged:
+                await self._note_remains(damaged.body)
 
     async def _note_remains(self, data: bytes) -> None:
         for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
@@ -134,8 +144,9 @@ def _intact_frames(data: bytes) -> list[Frame]:
 
 
 def intact_index(head: bytes, store_id: bytes) -> Index | None:
-    start = wrap(Kind.INDEX, store_id, b"", b"")
-    at = head.rfind(start[: start.index(store_id) + len(store_id)])
-    with suppress(Corrupt):
-        return unpack(unwrap_first(Kind.INDEX, head[at:]).payload, Index) if at >= 0 else None
+    for version, decode in (FORMAT_VERSION, partial(unpack, type=Index)), (1, old_index):
+        start = wrap(Kind.INDEX, store_id, b"", b"", version)
+        if (at := head.rfind(start[: start.index(store_id) + len(store_id)])) >= 0:
+            with suppress(Corrupt):
+                return decode(unwrap_first(Kind.INDEX, head[at:]).payload)
     return None

@@ -2,15 +2,15 @@
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
 from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Forward, Home, forward_in, handover_in, home_of
+from bucketlog.protocol.places import Forward, Home, forward_in, handover_in
 
-_READS_TO_BELIEVE = 4
+_MISSES_TO_BELIEVE = 4
 
 
 class Standing(Struct, frozen=True):
@@ -34,15 +34,11 @@ class Standing(Struct, frozen=True):
 
     @property
     def home(self) -> Home | None:
-        return home_of(self.head.index) if self.head else None
+        return self.head.index.home if self.head else None
 
 
 async def examine(client: BucketClient) -> Standing:
-    misses, damaged = 0, list[Fetched]()
-
-    async def is_listed_as(fetched: Fetched | None) -> bool:
-        entry = await client.listed(names.HEAD)
-        return (entry and (entry.etag, entry.size)) == (fetched and (fetched.etag, len(fetched.body)))
+    misses = 0
 
     async def attempt() -> Standing | Unknown:
         nonlocal misses
@@ -51,12 +47,11 @@ async def examine(client: BucketClient) -> Standing:
             try:
                 return _decode(reply)
             except Corrupt as error:
-                damaged.append(reply)
-                if damaged.count(reply) >= _READS_TO_BELIEVE and await is_listed_as(reply):
-                    return Standing(reply.etag, reply.body)
-                return Unknown(Hint.FAILED, f"head: {error}")
+                is_damaged = await client.is_stored(names.HEAD, reply)
+                return Standing(reply.etag, reply.body) if is_damaged else garbled(names.HEAD, error)
         misses += reply.hint in (Hint.MISSING, Hint.DENIED)  # under a narrow policy, S3 denies a missing key
-        return Standing(CREATE) if misses >= _READS_TO_BELIEVE and await is_listed_as(None) else reply
+        is_missing = misses >= _MISSES_TO_BELIEVE and await client.look_up(names.HEAD) is None
+        return Standing(CREATE) if is_missing else reply
 
     return await client.until_answered(Action.READ, f"read {client.bucket.url}/head", attempt)
 

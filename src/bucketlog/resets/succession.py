@@ -1,70 +1,131 @@
-"""For a recovery at another place: finds where the store was, takes what is left there, and closes it."""
+"""For a recovery at another place: finds everywhere that the store has been, and closes those places."""
 
-from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 
+from msgspec import Struct
+
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout, is_at
+from bucketlog.checkout import Checkout, original_of, recall_whereabouts
 from bucketlog.errors import Conflict, Unavailable
-from bucketlog.protocol.places import Handover, closed_head
+from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
 
 
+class Place(Struct, eq=False):
+    """One look at a place that holds this store, or what is left of it."""
+
+    server: BucketClient  # of any place there
+    url: str
+    found: Standing
+    copy_of: Home | None = None
+    awaited_after: int = -1  # the newest round of a forwarding address that leads here: even a copy may then open
+    leads_on: bool = False  # its own forwarding address leads to a place that has been looked at
+
+    def client(self) -> BucketClient:
+        return self.server.at(self.url)
+
+    @property
+    def last_head(self) -> Head | None:
+        """A move leaves it inside the forwarding address."""
+        handed_over = self.found.forward and handover_in(self.found.body).head
+        return HeadBytes(handed_over).whole() if handed_over else self.found.head
+
+    @property
+    def must_be_closed(self) -> bool:
+        """A forwarding address that serves is kept: its move may yet finish first, and it holds the last `head`."""
+        if forward := self.found.forward:
+            return self.awaited_after > forward.round or not self.leads_on
+        return self.awaited_after >= 0 or not (self.copy_of or self.found.is_backup)
+
+
+async def look_at(client: BucketClient, server: BucketClient, remembered: Home | None = None) -> Place:
+    """`remembered` stands in for the home that a lost `head` named."""
+    found = await examine(client)
+    home = found.home or (None if found.forward else remembered)
+    return Place(server, client.bucket.url, found, await original_of(client, home))
+
+
+def remembered_home(checkout: Checkout) -> Home | None:
+    known = recall_whereabouts(checkout.folder)
+    return known.home_for(checkout.bucket) if known else None
+
+
 class Predecessors:
-    """The places that take writes, or could come to, on the way from a checkout's own to its store's last home."""
+    """The places that forwarding addresses and copies' homes lead to, from a checkout's own and from the new one.
+
+    It asks only the two servers that the user has named.
+    """
 
     def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient) -> None:
         self._checkout = checkout
         self._origin = origin  # of the checkout's own place, wherever its client has been sent since
         self._to = to
-        self.to_close: dict[str, Standing] = {}
-        self.unchecked = ""  # where the store may still be live, for people
+        self._servers = {client.bucket.endpoint: client for client in (to, origin)}
+        self._seen: dict[tuple[str, str], Place | None] = {}  # by URL and endpoint
+        self._remembered = remembered_home(checkout)
+        self.places: list[Place] = []  # other than the new one
+        self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
         self.has_met_target = False
 
-    async def visit(self, take: Callable[[Standing], Awaitable[None]]) -> None:
-        """Calls `take` with the checkout's client at each in turn. It never asks another server."""
-        client, server = self._checkout.client, self._origin.bucket.endpoint
-        url, endpoint, is_awaited, visited = self._origin.bucket.url, server, False, set[str]()
-        while url not in visited or endpoint != server:
-            if endpoint != server:
-                is_target = (url, endpoint) == (self._to.bucket.url, self._to.bucket.endpoint)
-                self.has_met_target |= is_target
-                self.unchecked = "" if is_target else f"{url} on {endpoint or 'AWS'}"
-                return
-            visited.add(url)
-            await client.move_to(self._origin.bucket.at(url))
-            try:
-                found = await examine(client)
-            except Unavailable:
-                self.unchecked = url
-                return
-            if found.store_id not in (None, self._checkout.store_id):
-                return
-            home = found.home if found.home and not await is_at(client, found.home) else None
-            if is_same_address(client.bucket, self._to.bucket):
-                self.has_met_target = True
-            else:
-                await take(found)
-                if is_awaited or not (home or found.is_backup):
-                    self.to_close[url] = found
-            if forward := found.forward:
-                url, endpoint, is_awaited = forward.url, server if forward.endpoint is None else forward.endpoint, True
-            elif home and not is_awaited:
-                url, endpoint = home.url, home.endpoint
+    async def visit(self, target: Place) -> None:
+        own = self._origin.bucket
+        self._seen[target.url, self._to.bucket.endpoint] = target
+        self.has_met_target = is_same_address(own, self._to.bucket)
+        if not self.has_met_target:
+            await self._visit(own.url, own.endpoint, remembered=self._remembered)
+        place = self._seen[own.url, own.endpoint]
+        if place and not (place.found.head or place.found.forward or self._remembered):
+            self.unchecked.append(f"the original, if {own.url} was a copy (this checkout never noted which it was)")
+        await self._go_on_from(target, self._to.bucket.endpoint)
 
-    async def close(self, round: int) -> None:
-        """Each gets a forwarding address. The last goes first, since it is the one that may take writes."""
-        for url, found in reversed(self.to_close.items()):
-            async with aclosing(self._origin.at(url)) as old:
-                forward = forward_between(old.bucket, self._to.bucket, round)
-                body, first = closed_head(self._checkout.store_id, forward, Handover()), found
-                retry, deadline = Retry(old.env), Deadline(old.env, old.patience_s)
-                while found.body != body and not await replace_head(old, found.replaces, body):
-                    if not deadline.left_s():
-                        raise old.unavailable(f"close {url}")
-                    await retry.pause()
-                    if (found := await examine(old)).body != body and not is_same_state(first, found):
-                        raise Conflict(f"Someone else has just moved or recovered {url}, so nothing was recovered.")
+    async def _visit(self, url: str, endpoint: str, after: int = -1, remembered: Home | None = None) -> None:
+        if (url, endpoint) in self._seen:
+            if place := self._seen[url, endpoint]:
+                place.awaited_after = max(place.awaited_after, after)
+                self.has_met_target |= place not in self.places
+            return
+        self._seen[url, endpoint] = None
+        if (server := self._servers.get(endpoint)) is None:
+            self.unchecked.append(f"{url} on {endpoint or 'AWS'} (another server)")
+            return
+        try:
+            async with aclosing(server.at(url)) as client:
+                place = await look_at(client, server, remembered)
+        except Unavailable as error:
+            self.unchecked.append(f"{url} ({error.problem})")
+            return
+        if place.found.store_id in (None, self._checkout.store_id):
+            self._seen[url, endpoint], place.awaited_after = place, after
+            self.places.append(place)
+            await self._go_on_from(place, endpoint)
+
+    async def _go_on_from(self, place: Place, endpoint: str) -> None:
+        if forward := place.found.forward:
+            onward = forward.url, endpoint if forward.endpoint is None else forward.endpoint
+            await self._visit(*onward, after=forward.round)
+            place.leads_on = self._seen[onward] is not None
+        elif home := place.copy_of:
+            ours = self._remembered  # it may know the same place by another name for its server
+            is_ours = ours and (ours.url, ours.anchored_at) == (home.url, home.anchored_at)
+            await self._visit(home.url, ours.endpoint if ours and is_ours else home.endpoint)
+
+    @property
+    def to_close(self) -> list[Place]:
+        return [place for place in self.places if place.must_be_closed]
+
+    async def close(self, place: Place, round: int) -> None:
+        """Give it a forwarding address."""
+        async with aclosing(place.client()) as old:
+            forward = forward_between(old.bucket, self._to.bucket, round)
+            body, found = closed_head(self._checkout.store_id, forward, Handover()), place.found
+            retry, deadline = Retry(old.env), Deadline(old.env, old.patience_s)
+            while found.body != body and not await replace_head(old, found.replaces, body):
+                if not deadline.left_s():
+                    raise old.unavailable(f"close {place.url}")
+                await retry.pause()
+                if (found := await examine(old)).body != body and not is_same_state(place.found, found):
+                    raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
 
 
 def is_same_state(before: Standing, now: Standing) -> bool:

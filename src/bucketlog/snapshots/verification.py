@@ -88,8 +88,6 @@ class _Inspection:
         try:
             await check()
         except Missing as error:  # it names the object, which tells one pass's loss from the next one's
-            if error.key and await self._client.listed(error.key):
-                raise  # it is there, and only reading it failed
             self._problems.append(f"{what}, or an object that it refers to, cannot be found ({error.problem})")
         except Corrupt as error:
             cause = error.__cause__ if isinstance(error.__cause__, Corrupt) else error

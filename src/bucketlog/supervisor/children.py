@@ -18,6 +18,7 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import BOOT_VARIABLE, Environment, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
+from bucketlog.job_clock import CLOCK_VARIABLE, Winding
 from bucketlog.leases.fences import FENCES_VARIABLE, InheritedFence, ParentLease, inherited_fences, parent_leases
 from bucketlog.leases.grants import TOO_LATE, lease_lost
 from bucketlog.leases.holder import HeldLease, Tenure
@@ -33,6 +34,9 @@ _KILL_LEAD_S = 0.05  # SIGKILL is sent this long before the deadline
 _FREEZE_LEAD_S = 0.1
 _PARENT_POLL_S = 0.1  # a parent's renewals show only in its file
 _LONGEST_SLEEP_S = 1.0
+
+_supervised: set[str] = set()  # the markers of this process's commands, whose keepers it would know to have died
+os.register_at_fork(after_in_child=_supervised.clear)
 
 
 async def run_child(
@@ -87,13 +91,15 @@ class _Supervisor:
     ) -> None:
         command = self._command
         _remove_expired(self._path.parent)
-        for deadline_file in abandoned_commands(self._path.parent):
+        _supervised.add(marker_of(self._path).name)
+        for deadline_file in abandoned_commands(self._path.parent, _supervised):
             await self._checkout.env.offload(partial(kill_strays, deadline_file))
         with ExitStack() as opened:
             try:
                 self._relay.write_file()
                 opened.callback(os.close, marker := create_marker(self._path))
-                environ = {**os.environ, **env, **self._variables()}
+                self._relay.write_clock()
+                environ = {**os.environ, **env, **self._variables(foreground)}
             except OSError as error:
                 cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
                 raise CannotStart(str(cause)) from cause
@@ -109,15 +115,14 @@ class _Supervisor:
         command, holding = self._command, self._holding
         if pass_on:
             pass_on.add_done_callback(lambda done: command.order(Order.SIGNAL, done.result()))
-        tasks = [asyncio.create_task(work) for work in (self._stop_on(stop), self._follow_tenure())]
+        stopping = asyncio.create_task(self._stop_on(stop))
         try:
             while not command.is_over:
                 await self._reported.wait()
                 if command.has_expired:
                     self._relay.wake()
         finally:
-            for task in tasks:
-                task.cancel()
+            stopping.cancel()
         self._relay.stop()
         try:
             self._relay.check()
@@ -133,6 +138,7 @@ class _Supervisor:
         command = self._command
         self._relay.stop()
         await command.close()
+        _supervised.discard(marker_of(self._path).name)
         if self._terminal:
             self._terminal.take_back()
         remove_note(self._path)
@@ -147,18 +153,16 @@ class _Supervisor:
         await stop.wait()
         self._command.order(Order.END, GRACE_S)
 
-    async def _follow_tenure(self) -> None:
-        while isinstance(self._holding, Tenure):
-            self._relay.wake()
-            await self._holding.changed.wait()
-
-    def _variables(self) -> dict[str, str]:
+    def _variables(self, foreground: bool) -> dict[str, str]:
+        """A lock inside a job leaves its command on the job's clock."""
+        has_clock = isinstance(self._holding, Tenure) and not foreground
         lease = _latest_lease(self._holding)
         own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
             FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
             BOOT_VARIABLE: boot_name(),
+            **({CLOCK_VARIABLE: str(marker_of(self._path))} if has_clock else {}),
         }
 
 
@@ -177,9 +181,10 @@ def _latest_lease(holding: HeldLease | Tenure) -> HeldLease:
 
 
 class _DeadlineRelay:
-    """Keeps a command's keeper and deadline file abreast of its leases.
+    """Keeps a command's keeper, deadline file and clock abreast of its leases.
 
-    It has a thread of its own, so that a busy event loop costs no command and a slow disk no renewal.
+    It has a thread of its own, so that a busy event loop costs no command and a slow disk no renewal. That starts with
+    the first change, which a brief job never sees.
     """
 
     def __init__(
@@ -196,27 +201,48 @@ class _DeadlineRelay:
         self._command = command
         self._path = path
         self._written: Stamp | None = None
+        self._wound: Winding | None = None
         self._unwritten: Stamp | None = None  # the last that we complained of
         self._ordered: list[Stamp] = []  # what the keeper's times came from
         self._woken = threading.Event()
         self._lock = threading.Lock()
+        self._unstarted = threading.Lock()  # taken for good by whoever starts the thread
+        self._listening = ExitStack()
         self._is_stopped = False
         self._loss: LeaseLost | None = None
 
     def write_file(self) -> None:
         self._write(self._own_stamp())
 
+    def write_clock(self) -> None:
+        """Into the marker, whose lock shows the command that someone is still there to wind it."""
+        if isinstance(self._holding, Tenure) and (winding := self._holding.winding) != self._wound:
+            with suppress(OSError), open(marker_of(self._path), "r+b", buffering=0) as marker:
+                marker.write(winding.encode())
+                self._wound = winding
+
     def start(self) -> None:
         """The command starts as soon as its leases show time left."""
-        self._env.start_thread("bucketlog deadlines", self._run)
+        if isinstance(self._holding, Tenure):
+            self._holding.on_change = self.wake
+        self._listening.enter_context(_latest_lease(self._holding).deadline.listening(self.wake))
+        if self._step() and self._parents:
+            self.wake()
 
     def wake(self) -> None:
+        """Safe from any thread."""
         self._woken.set()
+        if not self._is_stopped and self._unstarted.acquire(blocking=False):
+            try:
+                self._env.start_thread("bucketlog deadlines", self._run)
+            except RuntimeError:  # no thread is to be had just now, and the keeper goes by its last times
+                self._unstarted.release()
 
     def stop(self) -> None:
         with self._lock:
             self._is_stopped = True
-        self.wake()
+        self._listening.close()
+        self._woken.set()
 
     def check(self) -> list[Stamp]:
         """The parents' stamps. Raises `LeaseLost` if the command may not go on, now or later."""
@@ -233,19 +259,25 @@ class _DeadlineRelay:
             self._woken.clear()
             lease = _latest_lease(self._holding)
             with lease.deadline.listening(self.wake):
-                with self._lock:
-                    if self._is_stopped:
-                        return
-                    try:
-                        self._extend()
-                    except LeaseLost as loss:
-                        self._end(loss)
-                        return
+                if not self._step():
+                    return
                 longest_s = _PARENT_POLL_S if self._parents else _LONGEST_SLEEP_S
                 self._woken.wait(longest_s if lease.is_lost else min(longest_s, lease.deadline.left_s))
 
+    def _step(self) -> bool:
+        """False once there is no more to relay."""
+        with self._lock:
+            if not (self._is_stopped or self._loss):
+                try:
+                    self._extend()
+                    return True
+                except LeaseLost as loss:
+                    self._end(loss)
+        return False
+
     def _extend(self) -> None:
         parents, own = self.check(), self._own_stamp()
+        self.write_clock()
         try:
             self._write(own)  # before a thaw, so that the command wakes to the new generation
         except OSError as error:

@@ -24,6 +24,8 @@ from bucketlog.supervisor.watchdog.sentinel import MARKS_VARIABLE
 Stream = int | IO[Any] | None
 
 _SERVE = "import sys; sys.path.append(sys.argv[1]); from watchdog.server import serve; serve(int(sys.argv[2]))"
+# Waiting holds up the loop. But macOS can destroy a socket that its sender closes before it has been received.
+_MOST_UNRECEIVED = 32 if sys.platform == "linux" else 0
 
 # A keeper learns of its holder's death from its socket, so no fork of the holder may keep one open.
 _sockets: WeakSet[socket.socket] = WeakSet()
@@ -45,6 +47,7 @@ class _Watchdog:
         self._lock = threading.RLock()
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self._identity: object = None
+        self._unreceived = 0  # commands that it has not yet acknowledged
 
     def start(self) -> socket.socket:
         with self._lock:
@@ -57,14 +60,16 @@ class _Watchdog:
                 with theirs:
                     null = subprocess.DEVNULL
                     process = subprocess.Popen(argv, stdin=theirs.fileno(), stdout=null, stderr=null, process_group=0)
-                self._running, self._identity = (process, ours), identity
+                self._running, self._identity, self._unreceived = (process, ours), identity, 0
             self._running[0].send_signal(signal.SIGCONT)
             return self._running[1]
 
     def find_keeper(self, descriptors: list[int], is_foreground: bool) -> None:
         with self._lock:
             socket.send_fds(requests := self.start(), [FOREGROUND if is_foreground else BACKGROUND], descriptors)
-            requests.recv(1)  # macOS can destroy a socket that its sender closes before it has been received
+            self._unreceived += 1
+            if self._unreceived > _MOST_UNRECEIVED:
+                self._unreceived -= len(requests.recv(self._unreceived))
 
     def dismiss(self) -> None:
         """Its keepers carry on."""

@@ -13,6 +13,7 @@ from bucketlog.leases.acquire import acquire
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, watchdog
 from bucketlog.tasks import stop
@@ -77,19 +78,20 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
 
 
 async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
+    holding = kept_through_outages(checkout, lease)
     try:
         status = await run_child(
-            checkout, lease, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
+            checkout, holding, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
         )
     except CannotExecute as error:
         logger.warning("%s", error)
         status = error.status
     except BaseException as error:
-        await lease.abandon()
+        await holding.abandon()
         if isinstance(error, CannotStart) and isinstance(error.__cause__, Error):
             raise error.__cause__ from None  # it has an exit code of its own
         raise
-    await lease.finish()
+    await holding.finish()
     return INTERRUPTED if interrupts.stop.is_set() else status
 
 

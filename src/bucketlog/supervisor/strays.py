@@ -5,6 +5,7 @@ A keeper holds a lock on its command's marker file, and the command's processes 
 
 import fcntl
 import os
+from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -34,9 +35,12 @@ def mark_of(deadline_file: Path) -> str:
     return f"{marker.name}:{status.st_dev}:{status.st_ino}"
 
 
-def abandoned_commands(folder: Path) -> list[Path]:
-    """The deadline files of this checkout's commands that have lost their keepers."""
-    markers = filter(is_abandoned, folder.glob("command-*"))
+def abandoned_commands(folder: Path, known: Set[str]) -> list[Path]:
+    """The deadline files of this checkout's commands that have lost their keepers, but for the `known` markers."""
+    names: Set[str] = set()
+    with suppress(OSError):
+        names = set(os.listdir(folder)) - known
+    markers = filter(is_abandoned, (folder / name for name in names if name.startswith("command-")))
     return [marker.with_name(marker.name.replace("command-", "deadline-", 1)) for marker in markers]
 
 

@@ -5,7 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, count
+from itertools import chain, count, islice
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
@@ -25,6 +25,7 @@ _SAMPLE_BYTES: Final = 1 << 20
 _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
 _BATCH_ROWS: Final = 1000
+_SAMPLE_ROWS: Final = 100
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
 
@@ -101,13 +102,20 @@ def _are_rows(lines: Iterable[bytes], dialect: Dialect) -> bool:
     return {line.count(delimiter) + 1 for line in lines if line.strip()} == {dialect.width}
 
 
-def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, Iterator[Chunk]]:
-    """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
+def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
+    """Enough of them to show the file's style."""
     held: list[Chunk] = []
     size = 0
     while size < _SAMPLE_BYTES and (chunk := next(chunks, None)):
         held.append(chunk)
         size += len(chunk.data)
+    return held
+
+
+def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, Iterator[Chunk]]:
+    """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
+    held = _first(chunks)
+    size = sum(len(chunk.data) for chunk in held)
     try:
         _check_quotes(sample := Chunk(1, b"".join(chunk.data for chunk in held)), dialect)
     except BadLine as error:
@@ -157,7 +165,7 @@ def _whole_rows(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
 class _Header(Struct, frozen=True):
     dialect: Dialect
     line: int
-    next_line: int
+    next_line: int  # the same, if the file has no header and the cells are made up
     cells: list[str]
 
     def columns(self) -> list[str]:
@@ -182,10 +190,12 @@ class _Header(Struct, frozen=True):
         if column := self.find(name):
             return column
         found = ", ".join([repr(column[:40]) for column in self.columns()][:20])
+        if self.line == self.next_line:
+            raise BadLine(self.line, f"There is no column {name!r}. With no header, the columns are {found}")
         if "\0" in self.cells[0]:
             found += ". That looks like UTF-16: pass --encoding utf-16-le or utf-16-be"
         else:
-            found += ". Check the name, and remove any lines above the header"
+            found += ". Check the name, and remove any lines above the header. If there is none, pass --no-header"
         raise BadLine(self.line, f"The first row must be a header with the column {name!r}, but it has only {found}")
 
 
@@ -241,6 +251,14 @@ def read_header(
 ) -> tuple[CsvRows, Iterator[Chunk]]:
     """The layout of the file, and the chunks after its header, cut between rows. Names add at most `most_bytes`."""
     start, delimiters = Chunk(1, b""), "\t" + _DELIMITERS if options.format == "tsv" else _DELIMITERS
+
+    def find_header(start: Chunk) -> _Header:
+        if options.has_header:
+            return _best_header(start, key, delimiters, options.quoting)
+        return _made_up_header(start, delimiters[0] if options.format == "tsv" else delimiters, options.quoting)
+
+    if not options.has_header:
+        chunks = chain([Chunk(1, b"".join(chunk.data for chunk in _first(chunks)))], chunks)
     for chunk in chunks:
         if not start.data and (sep := _SEP_LINE.match(chunk.data)):
             delimiters, chunk = sep[1].decode(), _split(chunk, chunk.first_line + sep[0].count(b"\n"))[1]
@@ -249,7 +267,7 @@ def read_header(
             start = Chunk(1, b"")
             continue
         try:
-            header = _best_header(start, key, delimiters, options.quoting)
+            header = find_header(start)
         except Unclosed:
             if len(start.data) <= MAX_LINE_BYTES:
                 continue
@@ -262,7 +280,9 @@ def read_header(
             layout, body = replace(layout, dialect=dialect), chain(settled)
         return layout, _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), dialect)
     if start.data:
-        _best_header(start, key, delimiters, options.quoting)
+        find_header(start)
+    if not options.has_header:
+        return CsvRows(Dialect(",", None), [], [], key, options.prefix, {}), iter(())
     raise InvalidInput(f"The file is empty. CSV needs a header with the column {key!r}.")
 
 
@@ -275,6 +295,28 @@ def _best_header(chunk: Chunk, key: str, delimiters: str, quoting: str | None) -
     if not any(header.find(key) for header in headers):
         _header(chunk, Dialect(delimiters[0], quoting))  # a header that cannot be read is the likelier cause
     return max(headers, key=lambda header: (bool(header.find(key)), len(header.cells)))
+
+
+def _made_up_header(chunk: Chunk, delimiters: str, quoting: str | None) -> _Header:
+    """The delimiter is the one that splits the first rows alike. If none does, the later row that differs says so."""
+    fitting = [each for delimiter in delimiters if (each := _if_even(chunk, Dialect(delimiter, quoting)))]
+    if len(fitting) > 1:
+        one, other = (each.dialect.delimiter for each in fitting[:2])
+        raise BadLine(
+            fitting[0].line, f"The delimiter may be {one!r} or {other!r}. Add a first line such as sep={other}"
+        )
+    first = fitting[0] if fitting else _best_header(chunk, "", delimiters, quoting)
+    return replace(first, next_line=first.line, cells=[f"column_{at + 1}" for at in range(len(first.cells))])
+
+
+def _if_even(chunk: Chunk, dialect: Dialect) -> _Header | None:
+    with suppress(BadLine):
+        first = _header(chunk, dialect)
+        with suppress(Unclosed):  # the chunk may end inside a row
+            if any(len(row) != len(first.cells) for *_, row in islice(_rows(chunk, first.dialect), _SAMPLE_ROWS)):
+                return None
+        return first if len(first.cells) > 1 else None
+    return None
 
 
 def _header(chunk: Chunk, dialect: Dialect) -> _Header:

@@ -169,7 +169,8 @@ class Importer:
             return False
         if size <= tuning.import_commit_bytes:
             return True
-        return size <= tuning.import_commit_share * (await self._checkout.head()).index.snapshots[-1].size
+        snapshot = (await self._checkout.head()).index.snapshots[-1]
+        return sum(table.ref.size for table in tables) <= tuning.import_commit_share * snapshot.size
 
 
 def _popped(items: list[T]) -> Iterator[T]:

@@ -7,19 +7,18 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, Fence, LocalView, Overtaken
+from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, DiskError
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
-from bucketlog.resets.reset import Replacement, Reset
+from bucketlog.resets.reset import Replacement, Reset, until_not_overtaken
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.tasks import Progress, unreported
 from bucketlog.transfer.workspace import Workspace, name_of
 
-_BUILDS: Final = 4
 _NOTE_EVERY_S: Final = 1.0
 _UPLOADS: Final = name_of(b"uploads")
 
@@ -66,10 +65,7 @@ class Landing:
             finally:
                 self._note_uploads()
 
-        for _ in range(_BUILDS - 1):
-            with suppress(Overtaken):
-                return await checkout.repairing(attempt)
-        return await checkout.repairing(attempt)
+        return await until_not_overtaken(checkout, attempt)
 
     async def _build(self, view: LocalView) -> Replacement:
         parts = await parts_of(self._checkout, view, self._runs)

@@ -28,6 +28,7 @@ class Options(Struct, frozen=True):
     encoding: str | None
     quoting: str | None
     duplicates: str
+    has_header: bool = True
 
     def __post_init__(self) -> None:
         _require_choice("format", self.format, None, "jsonl", "csv", "tsv")
@@ -39,7 +40,9 @@ class Options(Struct, frozen=True):
         for column, type in self.types.items():
             if type not in ("text", *TYPES):
                 raise InvalidInput(f"Column {column!r} cannot have the type {type!r}. Choose text, {', '.join(TYPES)}.")
-        is_table = self.format in ("csv", "tsv")
+        if not isinstance(self.has_header, bool):
+            raise InvalidInput(f"`header` must be True or False, not {self.has_header!r}.")
+        is_table = self.format in ("csv", "tsv") or not self.has_header
         if (is_table or self.key is not None) and not (self.key and isinstance(self.key, str)):
             raise InvalidInput("Name the column or field that holds the keys: give --key COLUMN, or key=.")
         if self.format == "jsonl":
@@ -50,6 +53,8 @@ class Options(Struct, frozen=True):
             raise InvalidInput(f"There is no encoding {self.encoding!r}. Give one such as cp1252 or utf-16.") from None
 
     def require_no_columns(self) -> None:
+        if not self.has_header:
+            raise InvalidInput("Only CSV and TSV can lack a header. If this is one, give --format csv, or format=.")
         if self.types or self.quoting:
             raise InvalidInput("Types and quoting are for CSV and TSV. JSON Lines are stored as they are written.")
 

@@ -14,7 +14,7 @@ from xxhash import xxh3_128_hexdigest
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
-from bucketlog.local.disk import Descriptor, disk_errors, entries, remove_tree, try_lock
+from bucketlog.local.disk import Descriptor, disk_errors, entries, remove_tree, replace_file, try_lock
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
@@ -62,7 +62,8 @@ class Workspace:
 
     def remember(self, name: str, note: Struct) -> None:
         with disk_errors(self.table_set.path):
-            self._note_path(name).write_bytes(wrap(Kind.LOCAL_STATE, bytes.fromhex(name), NO_LINEAGE, pack(note)))
+            content = wrap(Kind.LOCAL_STATE, bytes.fromhex(name), NO_LINEAGE, pack(note))
+            replace_file(self._note_path(name), content, "draft")  # its worker may be killed half way
 
     def recall(self, name: str, type: type[T]) -> T | None:
         try:

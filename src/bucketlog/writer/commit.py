@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from weakref import WeakKeyDictionary
 
@@ -18,16 +18,17 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
-from bucketlog.protocol.write_state import Stage, WriteState
-from bucketlog.replica.replica import Replica
-from bucketlog.tasks import retrieve_failure, run_all, stop
-from bucketlog.writer.doubts import Doubts, as_errand, naming_writes
-from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, keys_under
+from bucketlog.protocol.write_state import Stage, in_doubt
+from bucketlog.replica.log import Log
+from bucketlog.tasks import retrieve_failure, stop
+from bucketlog.writer.doubts import Doubts, as_errand, enlist, name_in, naming_writes
+from bucketlog.writer.driver import Writer
+from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
 from bucketlog.writer.pending import CLOSED, Fence, Write
-from bucketlog.writer.writer import Writer
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
+_ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _MOST_UNDER_WAY = 2000
 _PREPARATIONS = 4
 
@@ -35,22 +36,23 @@ _PREPARATIONS = 4
 class Committer:
     """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, doubts: Doubts) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, doubts: Doubts) -> None:
         self._client = client
         self._env = client.env
         self._local = local
-        self._replica = replica
-        self.writer = Writer(client, local, replica)
+        self._log, self._replica = log, log.replica
+        self.writer = Writer(client, local, log)
         self._doubts = doubts
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
-        self._decided_at = -math.inf
+        self._under_way = 0
+        self._decided, self._decided_at = 0, -math.inf
         self._large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
         self.is_closed = False
 
     async def commit(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | None = None
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None = None
     ) -> Decision:
         """The decision if the request was accepted; otherwise it raises.
 
@@ -58,6 +60,7 @@ class Committer:
         """
         while True:
             generations = [fence.generation for fence in fences]
+            self._under_way += 1
             try:
                 return await self._commit_in_line(request, fences, timeout_s, large)
             except (LeaseLost, Unavailable, OutcomeUnknown) as error:
@@ -70,12 +73,18 @@ class Committer:
                         raise error from None
                     if decision and decision.verdict <= Verdict.EDITED:
                         return await self._with_logged_effects(decision, request, error)
+            finally:
+                self._under_way -= 1
+
+    async def adopt(self, decision: Decision, request: Request) -> Decision:
+        """As `commit` would have given it, had this process sent the request."""
+        return await self._with_logged_effects(decision, request, in_doubt(decision.id, Error("Its round is unread.")))
 
     async def _with_logged_effects(self, decision: Decision, request: Request, doubt: OutcomeUnknown) -> Decision:
         if not (request.adds or request.prefixes):
             return decision
         try:
-            [[frame]] = [frames async for frames in self._replica.rounds(decision.round - 1, decision.round)]
+            [[frame]] = [frames async for frames in self._log.rounds(decision.round - 1, decision.round)]
         except Error:  # which would pass for "nothing was written"
             raise doubt from None
         return _with_effects(decision, request, inline_writes(frame, decision.commit), self._large_in_doubt.get(doubt))
@@ -87,8 +96,8 @@ class Committer:
         """
         window = window_of(id)
         try:
-            async with asyncio.timeout(timeout_s):
-                head = await self._replica.whole_head()
+            async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
+                head = await self._log.whole_head()
                 if (at := head.position).round < window.start - 1 or not window:
                     raise InvalidInput(f"No write to this store has had the id {id.hex()}. Check the id and the store.")
                 decision = await self._find_decision(id, head)
@@ -102,7 +111,7 @@ class Committer:
                 "asking again will not help. Look at the records that it would have written."
             ) from error
         if decision is None and at.round < window[-1]:
-            write = Write(None, [], self._replica.last_sent)
+            write = Write(None, [], self._replica.requests.count)
             write.id, write.seen = id, at
             write.note_sent(window[-1])
             write.withdraw(_NeverDecided())
@@ -116,7 +125,7 @@ class Committer:
         if not (ids := self._doubts.ids()):
             return
         try:
-            async with asyncio.timeout(timeout_s):
+            async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
                 while ids:
                     with suppress(OutcomeUnknown):
                         await asyncio.gather(*(asyncio.shield(self._settle(id)) for id in ids))
@@ -126,29 +135,16 @@ class Committer:
         except TimeoutError:
             raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
 
-    @contextmanager
-    def tracking(self, write: WriteState) -> Iterator[None]:
-        """However the block ends, a write that may still land is remembered, and an interruption names it."""
-        with naming_writes(write):
-            try:
-                yield
-            finally:
-                is_interrupted = write.may_land
-                write.give_up(Error("The write was interrupted."))
-                if write.stage is Stage.UNKNOWN:
-                    self._doubts.add(write.id)
-                if is_interrupted and not self.is_closed:
-                    self._settle(write.id)
-
     async def close(self) -> None:
         self.is_closed = True
         await self.writer.close()
         await stop(*self._settling.values())
+        self._doubts.under_way.close()
 
     def _settle(self, id: bytes) -> asyncio.Task[None]:
         async def settle() -> None:
             # Once its window has passed it cannot land, and what became of it is only its caller's concern.
-            if self._replica.header is None or self._replica.header.position.round < window_of(id).stop - 1:
+            if self._replica.known.round < window_of(id).stop - 1:
                 with suppress(HistoryGone, InvalidInput):
                     await self.outcome(id, self._client.patience_s)
             self._doubts.remove(id)
@@ -165,136 +161,235 @@ class Committer:
         forks = (lineage.fork for lineage in head.index.lineages if lineage.cause == "recover")
         if any(fork and fork.round <= after < fork.round + RECOVERY_GAP for fork in forks):
             return None  # the recovery kept nothing past its fork
-        return await self._replica.find_decision(id, after, through)
+        return await self._log.find_decision(id, after, through)
 
     async def _commit_in_line(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | None
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
     ) -> Decision:
         """Waiting in line does not count against its time, for as long as those ahead are being decided."""
-        called_at = self._env.now()
+        left_s = self._env.patience(timeout_s / 2) if self._places.locked() else None
         async with self._places:
-            if self._env.now() - max(called_at, self._decided_at) > timeout_s / 2:
+            if left_s and not left_s() and self._env.now() - self._decided_at > timeout_s / 2:
                 raise self._client.nothing_written()
             for fence in fences:
                 fence.check()
-            began_at = self._env.now()
+            began_at = self._env.work_time()
             await self.settle_doubts(timeout_s)
-            timeout_s = max(timeout_s / 2, timeout_s - (self._env.now() - began_at))
+            timeout_s = max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
-            if large:
-                decision = await self._decide(Write(request, fences, self._replica.last_sent, large), timeout_s)
+            if isinstance(large, LargeWrite):
+                await self._sleep_until(await self._announce(*large.download))
+                decision = await self._decide(Write(request, fences, self._replica.requests.count, large), timeout_s)
             else:
-                decision = await self._commit(request, fences, timeout_s)
+                decision = await self._commit(request, fences, timeout_s, large)
         if decision.verdict > Verdict.EDITED:
             raise _refusal(decision, request)
         return decision
 
-    async def _commit(self, request: Request, fences: Sequence[Fence], timeout_s: float) -> Decision:
+    async def _commit(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, untouched: Untouched | None
+    ) -> Decision:
         tuning, preparations = self._env.tuning, 0
-        is_large = request.key_count() > tuning.large_keys
-        is_first = True
+        is_large = request.key_count() > tuning.large_keys or request.size() > tuning.large_bytes or bool(untouched)
+        is_first, patched = True, PatchedAhead(tuning)
         while True:
             try:
                 if is_large or request.writes.size() >= tuning.attachment_bytes:
-                    write = await self._prepare(request, fences, timeout_s, is_large)
+                    write = await self._prepare(request, fences, timeout_s, is_large, patched, untouched)
+                elif at := await self._place_in_series(request.writes.size(), timeout_s):
+                    write = self._write(*await self._attach(request, request.writes, at), fences)
                 else:
-                    write = Write(request, fences, self._replica.last_sent)
+                    write = Write(request, fences, self._replica.requests.count)
                 attachment, large = write.request.attachment if write.request else "", write.large
                 try:
                     decision = await self._decide(write, timeout_s)
                 except OutcomeUnknown as doubt:
                     self._large_in_doubt[doubt] = large
-                    raise
+                    if saved := await self._saved_in_collected_round(write, request, doubt, timeout_s):
+                        return saved
+                    if write.request is None:
+                        raise write.lost_lease() or self._client.nothing_written() from None
+                    if not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
+                        request = replace(request, lineage=write.request.lineage)
+                    continue
                 finally:
-                    self.writer.builder.preparations.own.pop(attachment, None)
+                    self.writer.rounds.builder.preparations.own.pop(attachment, None)
             except (Overtaken, Corrupt) as error:
+                if untouched and isinstance(error, Overtaken):
+                    raise Conflict(str(error)) from error
                 if (preparations := preparations + 1) == _PREPARATIONS or isinstance(error, DamagedObject):
                     raise
-                self._replica.is_damaged |= isinstance(error, Corrupt)
+                if isinstance(error, Corrupt):
+                    self._replica.note_damage()
                 continue
-            if decision.verdict is Verdict.TOO_LATE and request.prefixes and not is_large:
+            if decision.verdict is Verdict.TOO_COSTLY and not is_large:
                 is_large = True
+            elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:
+                continue
             elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
                 is_first = False  # the reset may have come before the call
-            elif decision.verdict is Verdict.COMMITTED and write.decided_in and (request.adds or request.prefixes):
-                return _with_effects(decision, request, inline_writes(write.decided_in, decision.commit), large)
+            elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
+                return _with_effects(decision, request, write.written(), large)
             elif decision.verdict is not Verdict.COLLECTED:
                 return decision
 
-    async def _prepare(self, request: Request, fences: Sequence[Fence], timeout_s: float, is_large: bool) -> Write:
+    async def _saved_in_collected_round(
+        self, write: Write, request: Request, doubt: OutcomeUnknown, timeout_s: float
+    ) -> Decision | None:
+        """None if it never will be saved. Raises the doubt if that has another cause, or the trail cannot end it."""
+        if not isinstance(doubt.__cause__, HistoryGone):
+            raise doubt
+        with naming_writes(write):
+            try:
+                decision = await self.outcome(write.id, timeout_s)
+            except Error:
+                raise doubt from None
+            is_saved = decision and decision.verdict <= Verdict.EDITED
+            return await self._with_logged_effects(decision, request, doubt) if decision and is_saved else None
+
+    async def _prepare(
+        self,
+        request: Request,
+        fences: Sequence[Fence],
+        timeout_s: float,
+        is_large: bool,
+        patched: PatchedAhead,
+        untouched: Untouched | None,
+    ) -> Write:
         """Upload its writes if they are many, and judge it ahead if it is large."""
-        env, writes, large = self._env, request.writes, None
+        env, large = self._env, None
         at = await self._synced(timeout_s)
         view = self._local.view()
         request = replace(request, lineage=request.lineage or at.lineage)
+        if is_large and request.patches:
+            request = await env.offload(partial(patched.of, request, view))
+        writes = request.writes
         doomed = await env.offload(partial(keys_under, request, view)) if is_large and request.prefixes else []
-        uploaded, payloads = Writes(), {}
+        uploaded, payloads, fetched_at = Writes(), dict[str, bytes](), -math.inf
         if doomed or writes.size() >= env.tuning.attachment_bytes or len(writes.keys) > env.tuning.large_keys:
             uploaded = Writes(writes.keys + doomed, writes.values + [None] * len(doomed))
-            request = replace(request, writes=Writes(), attachment=names.new_object("attachments", at, env.random))
-
-        async def upload() -> None:
-            if request.attachment:
-                data = await env.offload(partial(encode_attachment, uploaded, at))
-                await self._client.create(request.attachment, data)
-                payloads[request.attachment] = attachment_payload(at.store_id, data)
-
-        async def judge_ahead() -> None:
-            nonlocal large
-            if is_large:
-                large = await env.offload(partial(LargeCommit, request, uploaded, view, doomed))
-
-        await run_all([upload(), judge_ahead()])
+            request, payloads = await self._attach(request, uploaded, at)
+            fetched_at = await self._announce(request.attachment, len(payloads[request.attachment]))
+        if is_large:
+            large = await env.offload(partial(LargeCommit, request, uploaded, view, doomed, untouched))
+        await self._sleep_until(fetched_at)
         if large:
             large.payloads = payloads
-            await large.advance(self._replica, await self._synced(timeout_s))
-        self.writer.builder.preparations.own |= payloads
-        return Write(request, fences, self._replica.last_sent, large)
+            await large.advance(self._log, await self._synced(timeout_s))
+        return self._write(request, payloads, fences, large)
+
+    async def _place_in_series(self, size: int, timeout_s: float) -> Position | None:
+        """Where the log is, if this write and a recent round are both hefty. Each swap would upload them all again.
+
+        An attachment costs every machine a request instead. A counted fleet is short of those, and writes that share
+        their rounds are uploaded only a few times.
+        """
+        tuning, replica = self._env.tuning, self._replica
+        if size < tuning.hefty_bytes or self._under_way > 1:
+            return None
+        if self._env.now() - replica.known.confirmed_at > tuning.inline_recent_s / 4:
+            await self._synced(timeout_s)
+        if not (header := replica.known.header) or header.pace_ms or header.combining.is_shared:
+            return None
+        since = self._client.fine_time() - tuning.inline_recent_s
+        frames = replica.known.head.frames if replica.known.head else replica.latest
+        return header.position if any(it.time > since and it.size >= tuning.hefty_bytes for it in frames) else None
+
+    async def _attach(self, request: Request, writes: Writes, at: Position) -> tuple[Request, dict[str, bytes]]:
+        """Upload the writes. Gives the request that refers to them, and their payload by its key."""
+        env = self._env
+        key = names.new_object("attachments", at, env.random)
+        # Then each copy soon sorts it into a run.
+        paged = len(writes.keys) >= env.tuning.tail_changes or writes.size() >= env.tuning.tail_bytes
+        data = await env.offload(partial(encode_attachment, writes, at, paged=paged))
+        await self._client.create(key, data)
+        if len(data) >= env.tuning.announced_bytes:
+            await self._replica.objects.share(key, data)
+        return replace(request, writes=Writes(), attachment=key), {key: attachment_payload(at.store_id, data)}
+
+    async def _announce(self, key: str, size: int) -> float:
+        """Nobody can write past a commit without it. Gives the time by which those who are writing should have it."""
+        tuning, replica = self._env.tuning, self._replica
+        if size < tuning.announced_bytes or not replica.known.combining.combiner:
+            return -math.inf
+        with as_errand(), suppress(Error):
+            await self._decide(Write(Request(announces=key), [], replica.requests.count), _ANNOUNCING_S)
+        return self._env.now() + tuning.quickest_poll_s + min(_LONGEST_LEAD_S, size / tuning.announced_bytes_per_s)
+
+    async def _sleep_until(self, time: float) -> None:
+        if (wait_s := time - self._env.now()) > 0:
+            await asyncio.sleep(wait_s)
+
+    def _write(
+        self, request: Request, payloads: dict[str, bytes], fences: Sequence[Fence], large: LargeWrite | None = None
+    ) -> Write:
+        self.writer.rounds.builder.preparations.own |= payloads
+        return Write(request, fences, self._replica.requests.count, large)
 
     async def _synced(self, timeout_s: float) -> Position:
         try:
-            async with asyncio.timeout(timeout_s):
-                return (await self._replica.whole_head()).position
+            async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
+                return (await self._log.whole_head()).position
         except (TimeoutError, Unavailable):
             raise self._client.nothing_written() from None
 
     async def _decide(self, write: Write, timeout_s: float) -> Decision:
         """The last part of the time goes to withdrawing the write, which turns "unknown" into "not written"."""
-        loop = asyncio.get_running_loop()
         withdrawal_s = min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)
-
-        def withdraw(withdrawal_s: float) -> None:
-            self.writer.withdraw(write, write.lost_lease() or self._client.nothing_written())
-            # Counted from now, so that a process that was paused past its timeout still looks at the log.
-            timers.append(
-                loop.call_later(withdrawal_s, lambda: write.give_up(self._client.unavailable("reach the log")))
-            )
-
-        def check_denials(denials: Denials) -> None:
-            if denials.are_lasting and not self._has_written:
-                withdraw(_DENIAL_CHECK_S)
-            elif not self._has_written:
-                timers.append(loop.call_later(_DENIAL_CHECK_S, check_denials, denials))
-
-        timers = [loop.call_later(timeout_s - withdrawal_s, withdraw, withdrawal_s)]
-        check_denials(Denials(self._client, Action.COMMIT))
-        write.result.add_done_callback(retrieve_failure)
+        withdraw = partial(self._withdraw, write, withdrawal_s)
+        is_moving = self._client.headway(lambda: self._decided).was_made  # a slow link may carry others' first
+        write.timers.append(self._env.call_later(timeout_s - withdrawal_s, withdraw, unless=is_moving))
+        if not self._has_written:
+            self._check_denials(write, Denials(self._client, Action.COMMIT))
+        write.before_sending = partial(self._doubts.under_way.note, write)
+        enlist(write)
         try:
-            with self.tracking(write):
+            try:
                 if self.is_closed:
                     write.give_up(Error(CLOSED))
                 else:
                     self.writer.add(write)
                 decision = await write.result
-        finally:
-            for timer in timers:
-                timer.cancel()
-        self._decided_at = self._env.now()
+            finally:
+                self._leave(write)
+        except BaseException as error:
+            name_in(error, [write])
+            raise
+        self._decided, self._decided_at = self._decided + 1, self._env.now()
         self._has_written |= decision.verdict <= Verdict.EDITED
         if decision.verdict is Verdict.CANCELLED and write.error:
             raise write.error
         return decision
+
+    def _withdraw(self, write: Write, withdrawal_s: float) -> None:
+        self.writer.withdraw(write, write.lost_lease() or self._client.nothing_written())
+        # Counted from now, so that a process that was paused past its timeout still looks at the log.
+        write.timers.append(
+            self._env.call_later(withdrawal_s, lambda: write.give_up(self._client.unavailable("reach the log")))
+        )
+
+    def _check_denials(self, write: Write, denials: Denials) -> None:
+        if denials.are_lasting and not self._has_written:
+            self._withdraw(write, _DENIAL_CHECK_S)
+        elif not self._has_written:
+            loop = asyncio.get_running_loop()
+            write.timers.append(loop.call_later(_DENIAL_CHECK_S, self._check_denials, write, denials))
+
+    def _leave(self, write: Write) -> None:
+        """However its caller stops waiting, a write that may still land is remembered."""
+        while write.timers:  # they refer to it, and a cycle would leave each write to the garbage collector
+            write.timers.pop().cancel()
+        is_interrupted = write.may_land
+        if not write.has_ended:
+            write.give_up(Error("The write was interrupted."))
+        retrieve_failure(write.result)
+        if write.stage is Stage.UNKNOWN:
+            self._doubts.add(write.id)
+        write.before_sending = None
+        self._doubts.under_way.forget(write)
+        if is_interrupted and not self.is_closed:
+            self._settle(write.id)
 
 
 class _NeverDecided(Error):
@@ -326,6 +421,8 @@ def _refusal(decision: Decision, request: Request) -> Error:
             return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
         case Verdict.NOT_A_NUMBER:
             return Conflict(f"{key!r} does not hold a number to add to or bound, so nothing was written.", key)
+        case Verdict.MALFORMED:
+            return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
 

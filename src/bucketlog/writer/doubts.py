@@ -1,21 +1,26 @@
 """Writes that ended while they might still land: how callers learn their ids, and how later writes stay behind them."""
 
+import fcntl
 import os
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
+from weakref import WeakSet
 
 from bucketlog.errors import Error, OutcomeUnknown
-from bucketlog.local.disk import entries
+from bucketlog.local.disk import Descriptor, add_flag, entries, remove_flag, try_lock
 from bucketlog.protocol.frames import ID_BYTES, Verdict
-from bucketlog.protocol.write_state import Stage, WriteState
+from bucketlog.protocol.proposals import window_of
+from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
 _IDS = "bucketlog_write_ids"
+_NO_ID = bytes(ID_BYTES)
 
 _calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
+_witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
 
 
 @contextmanager
@@ -24,16 +29,22 @@ def naming_writes(write: WriteState | None = None) -> Iterator[None]:
     writes: deque[WriteState] = deque(maxlen=_NAMED_WRITES)
     token = _calls.set((*_calls.get(), writes))
     if write:
-        for call in _calls.get():
-            call.append(write)
+        enlist(write)
     try:
         yield
     except BaseException as error:
-        if not isinstance(error, Error):
-            _name(error, [write for write in list(writes) if _may_be_saved(write)])
+        name_in(error, list(writes))
         raise
     finally:
         _calls.reset(token)
+
+
+def enlist(write: WriteState) -> None:
+    """Tell the blocks around it of a write, before it is sent."""
+    if witness := _witness.get():
+        witness(write)
+    for call in _calls.get():
+        call.append(write)
 
 
 @contextmanager
@@ -48,6 +59,43 @@ def as_errand() -> Iterator[None]:
         raise
     finally:
         _calls.reset(token)
+
+
+@contextmanager
+def witnessed_by(tell: Callable[[bytes], bool]) -> Iterator[None]:
+    """For one commit that is made for another process. It is sent only under ids of which `tell` has said True.
+
+    Only the last of those can be saved. If the block ends knowing that it is not, `tell` is given an empty one.
+    """
+    writes: list[WriteState] = []
+
+    def witness(write: WriteState) -> None:
+        if not write.id:  # one that has an id already only settles an earlier write
+            write.witness = tell
+            writes.append(write)
+
+    token = _witness.set(witness)
+    try:
+        yield
+    finally:
+        _witness.reset(token)
+        if writes and not any(map(_may_be_saved, writes)):
+            tell(b"")
+
+
+@contextmanager
+def left_in_doubt(id: bytes) -> Iterator[WriteState]:
+    """The write that another process may have sent for this one. No error says "nothing was written" until it is so."""
+    write = WriteState()
+    write.id = id
+    write.note_sent(window_of(id)[-1])
+    with naming_writes(write):
+        try:
+            yield write
+        except Error as error:
+            if _may_be_saved(write) and not isinstance(error, OutcomeUnknown):
+                raise in_doubt(id, Error(error.problem.replace("Nothing was written", "").strip(". ") + ".")) from error
+            raise
 
 
 def write_ids(error: BaseException) -> list[str]:
@@ -66,9 +114,12 @@ def _may_be_saved(write: WriteState) -> bool:
     return write.may_land or write.stage is Stage.UNKNOWN
 
 
-def _name(error: BaseException, writes: list[WriteState]) -> None:
+def name_in(error: BaseException, writes: list[WriteState]) -> None:
+    """Those that are saved or may be, if the error is an interruption."""
+    if isinstance(error, Error):
+        return
     named: list[str] = vars(error).setdefault(_IDS, [])
-    for write in writes:
+    for write in filter(_may_be_saved, writes):
         if (id := write.id.hex()) not in named:
             named.append(id)
             if write.decision:
@@ -82,28 +133,93 @@ class Doubts:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder / "doubts"
-        self._name = str(self._folder)
         self._own: dict[bytes, None] = {}
+        self.under_way = _UnderWay(folder / "sending")
 
     def add(self, id: bytes) -> None:
         self._own[id] = None
-        for _ in range(2):  # another process may remove the folder between the two steps
-            with suppress(OSError):
-                self._folder.mkdir(exist_ok=True)
-                (self._folder / id.hex()).touch()
-                return
+        add_flag(self._folder, id.hex())
 
     def ids(self) -> list[bytes]:
-        """With none, it costs one system call."""
+        self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
         ids = dict(self._own)
-        if os.access(self._name, os.F_OK):
-            for path in sorted(entries(self._folder)):
+        if os.access(self._folder, os.F_OK):
+            for path in entries(self._folder):
                 with suppress(ValueError):
                     ids[bytes.fromhex(path.name)] = None
         return [id for id in ids if len(id) == ID_BYTES]
 
     def remove(self, id: bytes) -> None:
+        self.under_way.take_over(self.add)  # or a note that nobody holds would bring it back
         self._own.pop(id, None)
+        remove_flag(self._folder, id.hex())
+
+
+class _UnderWay:
+    """A process that is killed notes nothing, so each keeps the ids that it has sent in a file that it holds a lock on.
+
+    The file is a row of slots, and is never synced. A disk that cannot take it holds up no write.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._name = folder, str(folder)
+        self._file: Descriptor | None = None
+        self._file_name = ""
+        self._slots: dict[WriteState, int] = {}
+        self._free: list[int] = []
+
+    def note(self, write: WriteState, id: bytes) -> None:
+        if write not in self._slots:
+            self._slots[write] = self._free.pop() if self._free else len(self._slots)
         with suppress(OSError):
-            (self._folder / id.hex()).unlink(missing_ok=True)
-            self._folder.rmdir()
+            os.pwrite((self._file or self._create(id.hex())).number, id, self._slots[write] * ID_BYTES)
+
+    def forget(self, write: WriteState) -> None:
+        if (slot := self._slots.pop(write, None)) is not None:
+            self._free.append(slot)
+            if self._file:
+                with suppress(OSError):
+                    os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
+
+    def take_over(self, add: Callable[[bytes], None]) -> None:
+        """Hand over the ids of the processes that have died."""
+        try:
+            names = os.listdir(self._name)
+        except OSError:
+            return
+        for name in names:
+            if name != self._file_name and not name.startswith("."):
+                with suppress(OSError):
+                    if try_lock(path := self._folder / name, shared=True):
+                        data = path.read_bytes()
+                        for id in sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID}):
+                            add(id)
+                        path.unlink()
+
+    def close(self) -> None:
+        if self._file and not self._slots:
+            with suppress(OSError):
+                (self._folder / self._file_name).unlink()
+        self.let_go()
+
+    def let_go(self) -> None:
+        self._file, self._file_name = None, ""
+
+    def _create(self, name: str) -> Descriptor:
+        self._folder.mkdir(exist_ok=True)
+        file = Descriptor(draft := self._folder / f".{name}", os.O_WRONLY | os.O_CREAT)  # nobody may see it unlocked
+        fcntl.flock(file.number, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        draft.replace(self._folder / name)
+        self._file, self._file_name = file, name
+        _locking.add(self)
+        return file
+
+
+def _in_forked_child() -> None:
+    """Or it would keep its dead parent's locks."""
+    for under_way in _locking:
+        under_way.let_go()
+
+
+_locking: WeakSet[_UnderWay] = WeakSet()
+os.register_at_fork(after_in_child=_in_forked_child)

@@ -11,22 +11,26 @@ from functools import partial
 from itertools import islice
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.errors import Corrupt, HistoryGone, Unavailable
-from bucketlog.local.copy import LocalCopy, LocalView
-from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_deletable
+from bucketlog.errors import Conflict, Error, HistoryGone, Unavailable
+from bucketlog.local.copy import LocalView
+from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_commit_size, require_deletable
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame, attachment_payload, attachment_writes
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.json_text import merge_patch
+from bucketlog.protocol.judge import Prefixes, RecentRounds
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request
-from bucketlog.protocol.records import Changes, Writes, prefix_end, show_key
-from bucketlog.replica.replica import Replica
-from bucketlog.tasks import Signal, retrieve_failure
+from bucketlog.protocol.records import MAX_VALUE_BYTES, Changes, Writes, prefix_end, show_key
+from bucketlog.tasks import Flag, retrieve_failure
+from bucketlog.tuning import Tuning
 
 _RESTORE_S = 1.0
-_ABSORB_KEY_S = 3e-6
+_ABSORB_KEY_S, _ABSORB_BYTE_S = 3e-6, 1e-8
+_MOST_GUESSES = 3
 
 
 class Overtaken(Unavailable):
@@ -45,6 +49,7 @@ class LargeWrite(abc.ABC):
     """A write that was prepared at one position, and takes in later changes until its round."""
 
     keeps_turn = False  # its caller needs the next swap too
+    download: tuple[str, int] = "", 0  # the manifest whose parts others will need, and the size of the new ones
 
     def __init__(self, at: Position) -> None:
         self.at = at  # it has taken in the log up to here
@@ -77,13 +82,32 @@ class LargeWrite(abc.ABC):
             raise Overtaken("The log was collected or recovered meanwhile. Nothing was written: try again.") from None
 
 
+class Untouched(NamedTuple):
+    """A precondition that no version can express: nobody has written these keys since, even by deleting absent ones.
+
+    Only the log shows that, so a commit that has one is judged ahead, however small it is.
+    """
+
+    keys: frozenset[bytes]
+    since: Position
+
+
 class LargeCommit(LargeWrite):
     """Slow to make. `doomed` are the keys that `uploaded` deletes only for being under a prefix."""
 
-    def __init__(self, request: Request, uploaded: Writes, view: LocalView, doomed: Iterable[bytes] = ()) -> None:
-        super().__init__(view.position)
+    def __init__(
+        self,
+        request: Request,
+        uploaded: Writes,
+        view: LocalView,
+        doomed: Iterable[bytes] = (),
+        untouched: Untouched | None = None,
+    ) -> None:
+        self._untouched, since = untouched or (frozenset(), view.position)
+        super().__init__(since)
         self._judgement = Forejudgement(request, uploaded, view, view.get_many, view.position)
         self.absorb_s = _ABSORB_KEY_S * (len(uploaded.keys) + len(request.adds) + len(request.patches))
+        self.absorb_s = max(self.absorb_s, _ABSORB_BYTE_S * uploaded.size())
         self._doomed = dict.fromkeys(doomed, True)  # whether each is still there
 
     @property
@@ -91,6 +115,9 @@ class LargeCommit(LargeWrite):
         return sum(self._doomed.values())
 
     async def carry(self, changes: Changes) -> None:
+        if touched := self._untouched.intersection(changes.keys):
+            shown = show_key(min(touched))
+            raise Conflict(f"{shown!r} was written meanwhile, so nothing was written. Read it again and retry.", shown)
         self._judgement.note_changes(changes.keys)
         for key, value in zip(changes.keys, changes.values, strict=True):
             if key in self._doomed:
@@ -103,7 +130,7 @@ class LargeCommit(LargeWrite):
 def keys_under(request: Request, view: LocalView) -> list[bytes]:
     """Those that its prefixes delete, and that it does not write otherwise."""
     doomed: dict[bytes, None] = {}
-    for prefix in request.prefixes:
+    for prefix in Prefixes(request.prefixes).outermost:
         rows = islice(view.scan(prefix, prefix_end(prefix)), MAX_COMMIT_RECORDS + 1)
         doomed.update((key, None) for key, _, _ in rows)
         require_deletable(len(doomed), show_key(prefix))
@@ -111,29 +138,66 @@ def keys_under(request: Request, view: LocalView) -> list[bytes]:
     return [key for key in doomed if key not in named]
 
 
+class PatchedAhead:
+    """Turns one commit's patches of big records into puts that expect the versions patched.
+
+    The results then go in its attachment. In `head`, each later round would have to upload them again.
+    """
+
+    def __init__(self, tuning: Tuning) -> None:
+        self._most_inline_bytes = tuning.large_bytes // 10  # of all the results
+        self._least_bytes = tuning.attachment_bytes // 64  # of one, for it to be worth the risk of a conflict
+        self.guessed: dict[bytes, int] = {}  # the versions that the last request expects, unasked
+        self._busy: set[bytes] = set()  # records that others write: the round patches those
+        self._guesses = 0
+
+    def of(self, request: Request, view: LocalView) -> Request:
+        """Slow. Raises `InvalidInput` if the results are more than a commit may hold."""
+        prefixes, expect, size = Prefixes(request.prefixes), dict(request.expect), 0
+        results: dict[bytes, bytes] = {}
+        versions: dict[bytes, int] = {}
+        for key, patch in request.patches:
+            old, version = view.get(key) or (b"null", 0)
+            result = merge_patch(b"null" if prefixes.over(key) else old, patch)
+            require_commit_size(0, size := size + len(key) + len(result))
+            if self.guessed.get(key, version) != version or expect.get(key, version) != version:
+                self._busy.add(key)
+            if self._least_bytes <= len(result) <= MAX_VALUE_BYTES and key not in self._busy:
+                results[key], versions[key] = result, version
+        require_commit_size(0, size + request.writes.size())
+        self._guesses, self.guessed = self._guesses + 1, {}
+        if size <= self._most_inline_bytes or self._guesses > _MOST_GUESSES:
+            return request
+        self.guessed = {key: version for key, version in versions.items() if key not in expect}
+        return replace(
+            request,
+            writes=Writes([*request.writes.keys, *results], [*request.writes.values, *results.values()]),
+            expect=[*request.expect, *self.guessed.items()],
+            patches=[(key, patch) for key, patch in request.patches if key not in results],
+        )
+
+
 class Prepared(NamedTuple):
     payload: bytes
     writes: Writes
-    large: LargeCommit | None
 
 
 class Preparations:
-    """Gets proposals ready to judge: their attachments, and the large commits that release 0.1.0 posts."""
+    """Fetches the attachments of proposals, while rounds go on without them."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, progressed: Signal) -> None:
+    def __init__(self, client: BucketClient, store_id: bytes, progressed: Flag) -> None:
         self._client = client
-        self._local = local
-        self._replica = replica
+        self._store_id = store_id
         self._progressed = progressed
         self._preparing: dict[bytes, asyncio.Task[Prepared | None]] = {}
         self.own: dict[str, bytes] = {}  # payloads that need no download
 
-    def prepared(self, id: bytes, request: Request) -> Prepared | None:
-        """None until it is ready; `progressed` is signalled then. Raises `Corrupt` if the local copy is damaged."""
+    def prepared(self, id: bytes, key: str) -> Prepared | None:
+        """None until it is ready; `progressed` is signalled then."""
         if id not in self._preparing:
-            task = self._preparing[id] = asyncio.create_task(self._prepare(request))
+            task = self._preparing[id] = asyncio.create_task(self._prepare(key))
             task.add_done_callback(retrieve_failure)
-            task.add_done_callback(lambda _: self._progressed.notify())
+            task.add_done_callback(lambda _: self._progressed.set())
         task = self._preparing[id]
         if not task.done():
             return None
@@ -145,18 +209,11 @@ class Preparations:
         for id in sorted(self._preparing.keys() - ids) if self._preparing else ():
             self._preparing.pop(id).cancel()
 
-    async def _prepare(self, request: Request) -> Prepared | None:
-        key, env, payload, writes = request.attachment, self._client.env, b"", Writes()
-        if key:
-            try:
-                decode = partial(attachment_payload, self._replica.store_id)
-                writes = attachment_writes(payload := self.own.get(key) or await self._client.read(key, decode))
-            except (Unavailable, Corrupt) as error:
-                logger.warning("skipping a large commit for now: %s", error)
-                await asyncio.sleep(1)
-                return None
-        if request.key_count() + len(writes.keys) <= env.tuning.large_keys or request.prefixes:
-            return Prepared(payload, writes, None)
-        large = await env.offload(partial(LargeCommit, request, writes, self._local.view()))
-        large.payloads = {key: payload} if key else {}
-        return Prepared(payload, writes, large)
+    async def _prepare(self, key: str) -> Prepared | None:
+        try:
+            payload = self.own.get(key) or await self._client.read(key, partial(attachment_payload, self._store_id))
+            return Prepared(payload, attachment_writes(payload))
+        except Error as error:
+            logger.warning("skipping a large commit for now: %s", error)
+            await asyncio.sleep(1)
+            return None

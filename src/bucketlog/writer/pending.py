@@ -1,23 +1,24 @@
 """This process's undecided writes. Once one may have been sent, only the log can say how it ended."""
 
 import asyncio
-import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import aclosing
 from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, Timer
 from bucketlog.errors import Error, HistoryGone, LeaseLost
-from bucketlog.protocol.frames import Decision, Frame
+from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol.frames import Decision, Frame, inline_writes
+from bucketlog.protocol.judge import Judge
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Proposal, Request, new_id, window_of
-from bucketlog.protocol.records import State
+from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
 from bucketlog.protocol.write_state import Stage, WriteState
-from bucketlog.replica.replica import Replica
+from bucketlog.replica.log import Log
 from bucketlog.writer.large import LargeWrite
+from bucketlog.writer.vocabulary import Errand
 
 CLOSED = "This database is closed. Open it again."
 
@@ -41,7 +42,7 @@ class Fence(Protocol):
         """Waits while the work is suspended. True if it has gone on under a later grant than that one."""
 
 
-class Write(WriteState):
+class Write(WriteState, Errand):
     """A commit on its way through this process's `Writer`."""
 
     def __init__(
@@ -58,27 +59,23 @@ class Write(WriteState):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
-        self.is_whole_sum = False  # it only adds integers to integers, which release 0.1.0 does exactly too
-        self.decided_in: Frame | None = None
-        self.posted_at = self.rung_at = -math.inf
-        self.first_posted_at = math.inf
+        self.timers: list[Timer | asyncio.TimerHandle] = []
+        self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
     @property
-    def wants_turn(self) -> bool:
+    def is_large(self) -> bool:
         """A large write is never posted: only this process has it prepared."""
         return self.large is not None and self.request is not None
 
     @property
-    def needs_a_newer_combiner(self) -> bool:
-        return self.wants_turn or (
-            self.request is not None and self.request.derives_changes() and not self.is_whole_sum
-        )
+    def is_guarded(self) -> bool:
+        return self.request is not None and bool(self.request.expect or self.request.ranges)
 
     def read(self, frame: Frame) -> None:
         had_ended = self.has_ended
         super().read(frame)
         if self.decision and not had_ended:
-            self.decided_in = frame
+            self.written = partial(inline_writes, frame, self.decision.commit)
 
     def lost_lease(self) -> LeaseLost | None:
         try:
@@ -90,7 +87,9 @@ class Write(WriteState):
 
     def _entered(self) -> None:
         if self.stage is Stage.WITHDRAWING:
-            self.request, self.posted_at, self.rung_at = None, -math.inf, -math.inf
+            self.request = None
+        if self.stage in (Stage.WITHDRAWING, Stage.UNSENT):
+            self.forget_posts()
         if self.has_ended:
             self.large = None  # which may pin files
         if self.has_ended and not self.result.done():
@@ -103,11 +102,13 @@ class Write(WriteState):
 class PendingWrites:
     """Holds each write until a round gives its verdict, or it is given up."""
 
-    def __init__(self, replica: Replica, env: Environment) -> None:
-        self._replica = replica
+    def __init__(self, log: Log, local: LocalCopy, env: Environment) -> None:
+        self._log, self._replica = log, log.replica
+        self._local = local
         self._env = env
         self._author = env.author()
         self._writes: list[Write] = []
+        self._serial = env.random.getrandbits(24)
 
     def add(self, write: Write) -> None:
         self._writes.append(write)
@@ -116,41 +117,40 @@ class PendingWrites:
         self._writes = [write for write in self._writes if not write.result.done()]
         return self._writes
 
-    def note_whole_sums(self, state: State) -> None:
-        for write in self.waiting():
-            if (request := write.request) and request.adds and not replace(request, adds=[]).derives_changes():
-                numbers = [
-                    number for key, amount in request.adds for number in (amount, (state.get(key) or (b"0", 0))[0])
-                ]
-                write.is_whole_sum = all(number.removeprefix(b"-").isdigit() and len(number) < 19 for number in numbers)
-                write.posted_at = write.rung_at = -math.inf
-
-    def has_posted(self) -> bool:
-        return any(write.first_posted_at < math.inf for write in self.waiting())
+    def would_stamp_an_old_lineage(self) -> bool:
+        """Another process may have brought the copy past a rewind, and a new write's caller may have read that."""
+        if (header := self._replica.known.header) and any(write.seen is None for write in self._writes):
+            status = self._local.status()
+            return status is not None and status.position.lineage != header.position.lineage
+        return False
 
     def give_up(self, cause: Error) -> None:
         for write in self.waiting():
             write.give_up(cause)
 
-    def decide(self, frames: Sequence[Frame]) -> None:
+    def _decide(self, frames: Sequence[Frame]) -> None:
         """Give writes their decisions from these rounds, or note that the rounds hold none."""
         writes = self.waiting()
         for frame in frames:
             for write in writes:
                 write.read(frame)
 
-    async def read_decisions(self, through: Position) -> None:
+    async def read_decisions(self, through: Position) -> list[Write]:
+        """Gives the writes that were behind that position."""
+        behind: list[Write] = []
         while exposed := [w for w in self.waiting() if w.seen and w.may_land and w.seen.round < through.round]:
+            behind += exposed
             after, oldest = min(((w.seen.round, w) for w in exposed if w.seen), key=lambda pair: pair[0])
             cause: Error = HistoryGone("The log no longer has the history that it was proposed to.")
             try:
-                async with aclosing(self._replica.rounds(after, min(through.round, oldest.exposed_through))) as batches:
+                async with aclosing(self._log.rounds(after, min(through.round, oldest.exposed_through))) as batches:
                     async for frames in batches:
-                        self.decide(frames)
+                        self._decide(frames)
             except HistoryGone as error:
                 cause = error
             if oldest.seen and oldest.seen.round == after:
                 oldest.give_up(cause)
+        return behind
 
     def ready(self, at: Position) -> list[Write]:
         """The writes that may be sent now, made valid for the round after `at`. Send them with no wait between."""
@@ -158,23 +158,30 @@ class PendingWrites:
             if error := write.lost_lease():
                 write.withdraw(error)
             if write.stage is Stage.UNSENT and write.request:
-                old_id = write.id
-                write.prepare(at, partial(self._new_id, at, old_id))
-                if write.id != old_id:
-                    write.posted_at = write.rung_at = -math.inf
+                write.prepare(at, partial(self._new_id, at, write.id))
+                is_current = self._replica.known.confirmed_by > write.head_requests_before
                 if write.seen == at and not write.request.lineage:
                     write.request = replace(write.request, lineage=at.lineage)
-                    write.is_lineage_guessed = self._replica.last_confirmed <= write.head_requests_before
+                    write.is_lineage_guessed = not is_current
+                if is_current and write.seen == at and not write.large and write.request.has_preconditions():
+                    self._refuse_if_unmet(write, write.request, at)
         return [write for write in self.waiting() if write.seen == at]
+
+    def _refuse_if_unmet(self, write: Write, request: Request, at: Position) -> None:
+        """At no cost, since nothing of it can land, and that head was confirmed after it began."""
+        if (view := self._local.view()).position == at and (refusal := Judge(view, at).refusal(request)):
+            write.decide(Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1]))
 
     def _new_id(self, at: Position, dead_id: bytes) -> bytes:
         """Its window doubles, or a writer whose posts take longer than a window to arrive would never be heard."""
         least = self._env.tuning.window_rounds
         window = min(2 * len(window_of(dead_id)), _LONGEST_WINDOWS * least) if dead_id else least
-        return new_id(at.round, window, self._env.random)
+        self._serial += 1
+        return tagged_id(at.round, window, self._replica.tag, self._serial)
 
     def proposal(self, write: Write, at: Position) -> Proposal:
-        return Proposal(write.id, at.round, at.chain, self._author, write.request)
+        seen = write.seen or at  # a writer that is behind can vouch for no more
+        return Proposal(write.id, seen.round, seen.chain, self._author, write.request)
 
 
 class Exposure:

@@ -4,7 +4,8 @@ A claim is a record that names a range of keys and a time, and its transaction's
 a round leaves out the writes to that range until then. Each write gives way only once, so none starves in its turn.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import chain
 
 import msgspec
@@ -33,13 +34,18 @@ class Claimed(msgspec.Struct, frozen=True, array_like=True):
         return not is_claimant and any(self.start <= key < self.end for key in keys)
 
 
+def _claims_in(state: State) -> Iterator[Claimed]:
+    for _, value, _ in state.scan(_CLAIMS, prefix_end(_CLAIMS)):
+        with suppress(ValueError):  # or one bad record would stop every round, its own deletion included
+            yield msgspec.json.decode(value, type=Claimed)
+
+
 class RightOfWay:
     def __init__(self) -> None:
         self._gave_way_to: dict[bytes, Claimed] = {}  # by proposal
 
     def passing(self, proposals: Sequence[Proposal], state: State, now: float) -> Sequence[Proposal]:
-        claims = [msgspec.json.decode(value, type=Claimed) for _, value, _ in state.scan(_CLAIMS, prefix_end(_CLAIMS))]
-        if not (claims := [claim for claim in claims if 0 < claim.until - now < 2 * LONGEST_CLAIM_S]):
+        if not (claims := [claim for claim in _claims_in(state) if 0 < claim.until - now < 2 * LONGEST_CLAIM_S]):
             self._gave_way_to.clear()
             return proposals
         before, self._gave_way_to = self._gave_way_to, {}

@@ -8,23 +8,28 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
+from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import Judge, RecentRounds
-from bucketlog.protocol.proposals import Proposal
+from bucketlog.protocol.proposals import Post, Proposal
+from bucketlog.protocol.records import Entry, State
+from bucketlog.replica.budget import POLLING_KEY, Polling
 from bucketlog.replica.replica import Replica
-from bucketlog.tasks import Signal
+from bucketlog.tasks import Flag
 from bucketlog.writer.large import LargeWrite, Preparations, Prepared
+from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.right_of_way import RightOfWay
 from bucketlog.writer.sealing import Sealer
+from bucketlog.writer.timing import is_calm
 
 _MOST_PROPOSALS = 2000
-_MOST_KEYS = 20_000
+_MOST_AHEAD = 8
 _MOST_INLINE_BYTES = 1 << 20
 _MOST_ATTACHED_BYTES = 32 << 20
 
 
 class Agenda(Struct):
-    """What one round is to decide."""
+    """What one round is to decide. Building it takes out the proposals that its budget did not reach."""
 
     proposals: list[Proposal] = []
     prepared: dict[str, Prepared] = {}  # by attachment
@@ -34,39 +39,40 @@ class Agenda(Struct):
 class RoundBuilder:
     """Chooses the proposals for a round, and has them judged against the local copy."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, progressed: Signal) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, progressed: Flag) -> None:
         self._client = client
         self._tuning = client.env.tuning
         self._local = local
-        self._residence = replica.residence
+        self._budget = Budget.of(self._tuning)
         self._is_checked = False
-        self.preparations = Preparations(client, local, replica, progressed)
+        self._ahead: ReadAhead | None = None
+        self._built: tuple[bytes, bytes, dict[bytes, Entry | None]] | None = None  # chains before and after
+        self.preparations = Preparations(client, replica.store_id, progressed)
         self._right_of_way = RightOfWay()
+        self._offered: Sequence[Proposal] = ()
+        self._rounds_waited: dict[bytes, int] = {}  # by writer, since it was last served
         self.sealer = Sealer(client)
 
     def select(self, proposals: Sequence[Proposal], floor: int) -> Agenda:
-        """Those that are not ready, or do not fit, wait for a later round."""
+        """Those that are not ready, or do not fit, wait for a later round. Whoever has waited longest goes first."""
         self.preparations.keep_only(proposal.id for proposal in proposals if proposal.request)
-        agenda = Agenda()
-        keys = inline_bytes = attached_bytes = 0
+        if waited := self._rounds_waited:
+            proposals = sorted(proposals, key=lambda proposal: -waited.get(proposal.writer, 0))
+        agenda, self._offered = Agenda(), proposals
+        inline_bytes = attached_bytes = 0
         for proposal in self._right_of_way.passing(
             proposals[:_MOST_PROPOSALS], self._local.view(), self._client.fine_time()
         ):
-            request = proposal.request
-            if request and (not request.attachment or names.named_from(request.attachment, floor)):
-                if (key_count := request.key_count()) > self._tuning.large_keys or request.attachment:
-                    prepared = self.preparations.prepared(proposal.id, request)
+            if request := proposal.request:
+                if request.attachment and names.named_from(request.attachment, floor):
+                    prepared = self.preparations.prepared(proposal.id, request.attachment)
                     if prepared is None or attached_bytes > _MOST_ATTACHED_BYTES:
                         continue
-                    if prepared.large:
-                        return Agenda([proposal], large=prepared.large)
                     agenda.prepared[request.attachment] = prepared
                     attached_bytes += len(prepared.payload)
-                    keys += len(prepared.writes.keys)
-                keys += key_count
                 inline_bytes += request.size()
             agenda.proposals.append(proposal)
-            if inline_bytes > _MOST_INLINE_BYTES or keys > _MOST_KEYS:
+            if inline_bytes > _MOST_INLINE_BYTES:
                 break
         return agenda
 
@@ -77,20 +83,59 @@ class RoundBuilder:
         if not self._is_checked:
             self._local.check_digests()  # records that no commit holds must never be published
             self._is_checked = True
-        index = self._residence.admit(self.sealer.index_of(head))
+        index = self.sealer.index_of(head)
         if agenda.large:
             draft, index = agenda.large.draft(agenda.proposals[0], view, recent, index)
             payloads = agenda.large.payloads
         else:
             attached = {key: prepared.writes for key, prepared in agenda.prepared.items()}
-            judge = Judge(view, head.position, most_prefixed=self._tuning.large_keys)
+            judge = Judge(self._records(view, combining), head.position, self._budget)
             draft, index = judge.build(agenda.proposals, recent, index, attached)
+            self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         frame = draft.frame(replace(head.position, time=credible_time), self._client.fine_time())
+        self._built = None if agenda.large or not self._ahead else (head.position.chain, frame.chain, judge.written)
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
-        return head.then(frame, index, combining, self._tuning), payloads
+        is_kept = index.collected == head.index.collected  # or the names in access logs would outlive an erasure
+        name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
+        combining = replace(combining, name_key=name_key if combining.combiner else b"")
+        changed = draft.changes.last_of(POLLING_KEY)
+        pace_ms = (Polling.decode(changed[0]) if changed else Polling.of(view)).pace_ms(self._tuning)
+        return replace(head, pace_ms=pace_ms).then(frame, index, combining, self._tuning), payloads
+
+    def read_ahead(self, post: Post) -> None:
+        if not self._ahead:
+            return
+        for entry in post.entries[:_MOST_AHEAD]:
+            if isinstance(entry, Proposal) and entry.request:
+                self._ahead.fetch(entry.request.writes.keys[:_MOST_AHEAD])
+
+    def rest(self) -> None:
+        """A view keeps its files, so none is held by a process that makes no rounds."""
+        self._ahead = self._built = None
+
+    def _records(self, view: LocalView, combining: CombinerInfo) -> State:
+        ahead, built, chain = self._ahead, self._built, view.position.chain
+        if is_calm(combining.crowd):
+            self.rest()
+            return view
+        if ahead and built and built[:2] == (ahead.chain, chain):
+            ahead.advance(chain, built[2])
+        if not ahead or not ahead.serves(view):
+            ahead = self._ahead = ReadAhead(view)
+        ahead.view = view
+        return ahead
+
+    def _note_served(self, agenda: Agenda, put_off: list[Proposal]) -> None:
+        if put_off:
+            ids = {proposal.id for proposal in put_off}
+            agenda.proposals = [proposal for proposal in agenda.proposals if proposal.id not in ids]
+        left: set[bytes] = set()
+        if len(agenda.proposals) < len(self._offered):
+            left = {each.writer for each in self._offered} - {each.writer for each in agenda.proposals}
+        self._rounds_waited = {writer: self._rounds_waited.get(writer, 0) + 1 for writer in left}
 
     async def close(self) -> None:
         self.preparations.keep_only([])

@@ -8,8 +8,9 @@ import pkgutil
 import random
 import resource
 import signal
+import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,8 @@ READ_INTERVAL_S = 4.0  # mean, between one follower's sampled reads
 SEEDED_READ_SHARE = 0.25
 PRECONDITION_SHARE = 0.1
 RECORDS_A_COMMIT = 3
+HOTTEST_RANKS = 1, 2, 3  # any round of a burst writes some of these
+READ_AGAIN_S = 0.1
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
@@ -57,6 +60,7 @@ class Actor:
         self.start = 0.0  # known once every member is prepared
         self.plan: Any = None  # whatever `prepare` leaves for `act`
         self.may_be_killed = False  # if so, each write is noted on disk before it is sent
+        self.likely_new_ranks: Callable[[], Iterable[int]] = lambda: HOTTEST_RANKS  # of keys that were just written
         self._role = role
         self._exit = contextlib.AsyncExitStack()
         self._is_open = False
@@ -65,6 +69,7 @@ class Actor:
         self._shown: list[tuple[int, float]] = []
         self._floor = 0
         self._serials = itertools.count()
+        self._errands: list[asyncio.Task[None]] = []
 
     def now(self) -> float:
         return time.monotonic() + self.clock.offset_s
@@ -110,16 +115,16 @@ class Actor:
         """No two writes have the same value, so a record or a commit shows whose it is."""
         return dataset.written_value(self.random, f"{self.index}-{next(self._serials)}")
 
-    def three_records(self) -> Changes:
+    def three_records(self, first_rank: int | None = None) -> Changes:
         """With keys drawn Zipf."""
-        records: Changes = {}
+        records: Changes = {self.key(first_rank): self.value()} if first_rank else {}
         while len(records) < RECORDS_A_COMMIT:
             records[self.key(dataset.zipf_rank(self.random))] = self.value()
         return records
 
-    async def commit_typical(self, label: str = "") -> Write:
+    async def commit_typical(self, label: str = "", first_rank: int | None = None) -> Write:
         """Three records. One commit in ten expects the version of a key that it has just read."""
-        records, expect = self.three_records(), {}
+        records, expect = self.three_records(first_rank), {}
         if self.random.random() < PRECONDITION_SHARE and (read := await self.read(next(iter(records)))):
             expect[read.key] = read.version
         return await self.commit(records, expect, label=label)
@@ -129,7 +134,15 @@ class Actor:
     ) -> Write:
         with self.writing(Write(self.index, 0.0, put, expect or {}, add or {}, label=label)) as write:
             write.commit = (await self.db.commit(put=write.put, expect=write.expect, add=write.add)).commit
+        if write.outcome is Outcome.REFUSED:
+            self._errands.append(asyncio.create_task(self._read_after(write)))
         return write
+
+    async def _read_after(self, refused: Write) -> None:
+        """A copy that is behind may not hold the cause of a refusal yet, but its next read must."""
+        refused.shown_after = sys.maxsize
+        with contextlib.suppress(bucketlog.Error):
+            refused.shown_after = (await self.db.get(self.key(1))).commit
 
     async def save(self, put: Changes) -> None:
         """For a write that the run cannot do without."""
@@ -207,13 +220,26 @@ class Actor:
         next_read = self.now() + rng.uniform(0, READ_INTERVAL_S)
         self._show(self.db.position.commit)
         async for position in self.db.follow():
-            if self._show(position.commit) >= next_read:
+            if position.commit != self._shown[-1][0] and self._show(await self._read_the_news()) >= next_read:
                 next_read = self.now() + rng.expovariate(1 / READ_INTERVAL_S)
                 if rng.random() < SEEDED_READ_SHARE:
                     number = rng.randrange(self._role.seeded_records)
                     await self.read(dataset.seeded_record(number)[0], number)
                 else:
                     await self.read(self.key(dataset.zipf_rank(rng)))
+
+    async def _read_the_news(self) -> int:
+        """Returns the commit that was read. A position alone, or any other key, may leave the new rounds undecoded."""
+        while True:
+            try:
+                for rank in self.likely_new_ranks():
+                    record = await self.db.get(self.key(rank))
+                    if record.version > self._shown[-1][0] and record.value is not None:
+                        self.trace.shown_by_record += 1
+                        break
+                return record.commit
+            except bucketlog.Unavailable:
+                await asyncio.sleep(READ_AGAIN_S)
 
     def _show(self, commit: int) -> float:
         now = self.now()

@@ -55,9 +55,11 @@ def add_rate(report: Report, writers: Sequence[int], writes: list[Write] | None 
         rate = sum(map(is_in_time, own)) / seconds
         report.add(row, f"{rate:,.1f} commits a second", **{f"{prefix}commits_per_s": rate})
     if seconds >= 2 * SLICE_S:  # a mean hides a stall
-        by_slice = Counter((write.returned - results.lead.start) // SLICE_S for write in in_time)
-        rates = [round(by_slice[number] / SLICE_S) for number in range(seconds // SLICE_S)]
-        report.add(f"  each {SLICE_S} s", " ".join(f"{rate:,}" for rate in rates), rates=rates)
+        for row, prefix, own in report.by_site(f"each {SLICE_S} s", in_time):
+            by_slice = Counter((write.returned - results.lead.start) // SLICE_S for write in own)
+            rates = [round(by_slice[number] / SLICE_S) for number in range(seconds // SLICE_S)]
+            figures = {f"{prefix}rates": rates, f"{prefix}least_rate": min(rates)}
+            report.add(row, " ".join(f"{rate:,}" for rate in rates), **figures)
     report.add_waits(writes)
     if len(writers) > 1:
         by_writer = Counter(write.member for write in in_time)

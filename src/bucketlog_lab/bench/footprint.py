@@ -79,15 +79,23 @@ def disk_bytes(*folders: Path) -> int:
     return 512 * sum(blocks.values())
 
 
+def family_of(pid: int) -> list[int]:
+    """It and its descendants."""
+    family = [pid]
+    for member in family:
+        with contextlib.suppress(OSError):
+            for children in Path(f"/proc/{member}/task").glob("*/children"):
+                family += map(int, children.read_text().split())
+    return family
+
+
 def _sample(pid: int, footprint: Footprint, ended: threading.Event) -> None:
     while not ended.wait(SAMPLE_S):
-        resident, family = 0, [pid]
-        for member in family:
+        resident = 0
+        for member in family_of(pid):
             with contextlib.suppress(OSError):
                 # The kernel's own high-water mark catches a peak between two samples.
                 footprint.peak_mb = max(footprint.peak_mb, kilobytes(f"/proc/{member}/status", "VmHWM") * 1.024e-3)
                 resident += kilobytes(f"/proc/{member}/status", "VmRSS")
                 footprint.open_files = max(footprint.open_files, len(os.listdir(f"/proc/{member}/fd")))
-                for children in Path(f"/proc/{member}/task").glob("*/children"):
-                    family += map(int, children.read_text().split())
         footprint.peak_mb = max(footprint.peak_mb, resident * 1.024e-3)

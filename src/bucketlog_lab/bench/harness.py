@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import importlib.util
+import shutil
 import sysconfig
 import tempfile
 from pathlib import Path
@@ -14,23 +15,27 @@ import bucketlog
 from bucketlog import aio
 from bucketlog_lab.bench import cpu
 from bucketlog_lab.bench.dataset import Checksum, Seed, append_records
-from bucketlog_lab.bench.layout import LINKS, Layout
+from bucketlog_lab.bench.layout import Layout, links_of
 from bucketlog_lab.bench.records import HostRecord, Mark
 from bucketlog_lab.fleet import Link, harness
 from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, Harness, client_of, count
+from bucketlog_lab.store.settings import PROFILES
 
 RECORDS_A_TASK = 100_000
-MARK_LEAD_S = 0.05
+MARK_LEAD_S, PACE_LEAD_S = 0.05, 5.0
 
 
 def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -> None:
     harness.add_arguments(parser, "s3://bucketlog/bench", many_hosts=many_hosts)
     group = parser.add_argument_group("the setting")
     group.add_argument("--records", type=count, default=100_000, help="to seed a new store with (%(default)s)")
-    group.add_argument("--profile", choices=["s3", "none"], default="s3", help="none has no latency, limit or link")
+    group.add_argument(
+        "--profile", choices=[*PROFILES, "none"], default="s3", help="none has no latency, limit or link"
+    )
     links = group.add_mutually_exclusive_group()
     links.add_argument("--all-near", action="store_true", help="put every site next to the store")
     links.add_argument("--real-links", action="store_true", help="leave the links to the network; a host has one site")
+    links.add_argument("--link-share", type=float, default=1, help="of the links' bandwidth, for a smaller fleet (1)")
     group.add_argument("--no-sharing", action="store_true", help="give every checkout a machine of its own")
     group.add_argument("--warm-up-s", type=float, default=0, help="at least this long open before the start")
     group.add_argument("--json", action="store_true", help="print the figures as one line of JSON")
@@ -70,10 +75,10 @@ class BenchHarness(Harness):
     def set_profile(self, *, timed: bool) -> None:
         """Setting up and auditing run at the store's full speed, with no faults."""
         if self.hosts.leads:
-            is_slow = timed and self.args.profile == "s3"
+            is_slow = timed and self.args.profile in PROFILES
             self.store.clear_faults()
-            self.store.set_profile("s3" if is_slow else None)
-            self.store.set_links(LINKS if is_slow and not (self.args.all_near or self.args.real_links) else {})
+            self.store.set_profile(self.args.profile if is_slow else None)
+            self.store.set_links(links_of(self.options) if is_slow else {})
 
     def seed(self) -> Seed:
         """Create and fill the store, unless an earlier run has."""
@@ -90,14 +95,18 @@ class BenchHarness(Harness):
         if moment is not None:
             self.hosts.sleep_until(moment)
         if self.hosts.leads:
-            self.record.marks[name] = Mark(self.hosts.now(), self.store.stats().rows, self.store.lag_s())
+            self.record.marks[name] = Mark(
+                self.hosts.now(), self.store.stats().rows, self.store.lag_s(), self._pace_ms()
+            )
 
     def mark_again_before(self, name: str, moment: float) -> None:
         """Move a mark to just before `moment`, and wait for that. If the counts come too late, the mark stays."""
         if self.hosts.leads:
+            self.hosts.sleep_until(moment - PACE_LEAD_S)
+            pace_ms = self._pace_ms()
             began, lag_s = self.hosts.now(), self.store.lag_s()  # which also shows how long the store takes to answer
             self.hosts.sleep_until(moment - MARK_LEAD_S - 3 * (self.hosts.now() - began))
-            mark = Mark(self.hosts.now(), self.store.stats().rows, lag_s)
+            mark = Mark(self.hosts.now(), self.store.stats().rows, lag_s, pace_ms)
             if self.hosts.now() < moment:
                 self.record.marks[name] = mark
         self.hosts.sleep_until(moment)
@@ -105,6 +114,20 @@ class BenchHarness(Harness):
     def sampling_cpu(self) -> contextlib.AbstractContextManager[None]:
         store_pids = self.store.pids() if urlsplit(self.store.endpoint).hostname in ("127.0.0.1", "localhost") else []
         return cpu.sampling(self.record.cpu, self.hosts.now, store_pids)
+
+    def forget_earlier_fleets(self) -> None:
+        """Their machines would be counted for ten minutes more. Call it while no checkout is open."""
+        for news in self.folder.glob("machines/*/bucketlog-log"):
+            shutil.rmtree(news)
+        for marker in self.store.list(f"{self.url}/census/") if self.hosts.leads else ():
+            self.store.delete(marker)
+
+    def _pace_ms(self) -> int:
+        from bucketlog.protocol.head import HeadBytes  # members import this module too, perhaps beside an older product
+
+        with contextlib.suppress(bucketlog.Error):
+            return HeadBytes(self.store.read(f"{self.url}/head") or b"").header.pace_ms
+        return 0
 
     def _fill(self) -> Seed:
         records = self.args.records
@@ -122,7 +145,7 @@ class BenchHarness(Harness):
 
 
 async def _find_product(_link: Link, _argument: None) -> tuple[str, str]:
-    return str(Path(bucketlog.__file__).parent), sysconfig.get_path("scripts")
+    return str(Path(bucketlog.__file__).resolve().parent), sysconfig.get_path("scripts")
 
 
 async def _is_installed(_: Link, package: str) -> bool:

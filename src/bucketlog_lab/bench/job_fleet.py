@@ -7,12 +7,15 @@ import argparse
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 
 from bucketlog import JobDefinition, OutcomeUnknown, RunningJob, Unavailable, WorkControl
+from bucketlog.api.database import checkout_of
+from bucketlog.jobs import ledger
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_starts import Start, result_key
@@ -28,7 +31,7 @@ Body = Callable[[RunningJob], Awaitable[None]]
 
 
 class Note(msgspec.Struct, array_like=True, gc=False):
-    kind: Literal["submit", "start", "end", "cut", "freeze", "thaw", "kill", "pause", "leave"]
+    kind: Literal["submit", "saved", "start", "end", "cut", "freeze", "thaw", "kill", "pause", "leave"]
     at: float  # seconds from the start of the trial
     member: int
     job: str = ""
@@ -38,6 +41,7 @@ class Note(msgspec.Struct, array_like=True, gc=False):
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--checkouts", type=count, default=2000, help="processes, all awake (%(default)s)")
     parser.add_argument("--runners", type=count, help="of them that run jobs (seven in ten)")
+    parser.add_argument("--runner-every", type=count, default=1, help="20 is one on each cloud machine (%(default)s)")
     parser.add_argument("--concurrency", type=count, default=1, help="of each runner (%(default)s)")
     parser.add_argument("--ttl", type=float, default=30.0, help="of each job's lease (%(default)s)")
     parser.add_argument("--lead-in-s", type=float, default=15.0, help="for the runners to start (%(default)s)")
@@ -55,7 +59,8 @@ class Hand:
         self.actor = actor
         self.name = f"bench-{actor.run}"
         self.is_director = actor.index == actor.options["checkouts"] - 1
-        self.is_runner = actor.index < runners_in(actor.options)
+        rank, between = divmod(actor.index, actor.options.get("runner_every", 1))
+        self.is_runner = rank < runners_in(actor.options) and not between
         self._diary = _diary_path(actor.checkout, actor.run)
         self._over_id = f"{self.name}-over"
 
@@ -123,18 +128,19 @@ class Hand:
         await self._insist(lambda: self.actor.db.jobs.submit("notice", id, value))
 
     async def wait_for_notice(self, id: str) -> Any:
-        while True:
-            if notice := await self._insist(lambda: self.actor.db.jobs.show(id)):
-                return notice.args
+        """`jobs.show` would ask the bucket each time, and then survey the runners, at more than the jobs cost."""
+        look = partial(checkout_of(self.actor.db).read, partial(ledger.load, id=id), None)
+        while not (notice := await self._insist(look)):
             await asyncio.sleep(LOOK_S)
+        return msgspec.json.decode(notice.stored.args)
 
     async def _see_through(self, ids: list[str]) -> None:
-        ledger = self.actor.trace.notes["ledger"] = {}
+        ends = self.actor.trace.notes["ledger"] = {}
         self.actor.trace.notes["jobs"] = len(ids)
         for id in ids:
             while not ((job := await self._insist(lambda id=id: self.actor.db.jobs.show(id))) and job.has_ended):
                 await asyncio.sleep(0.1)
-            ledger[id] = job.state, [(attempt.generation, attempt.outcome) for attempt in job.attempts]
+            ends[id] = job.state, [(attempt.generation, attempt.outcome) for attempt in job.attempts]
         self.actor.trace.notes["all_ended_s"] = self.elapsed_s
         await self.post_notice(self._over_id)
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from typing import Self
+from typing import Any, Self
 
 from msgspec import Struct
 
@@ -12,6 +12,7 @@ from bucketlog_lab.store import SiteLink
 CLOUD, OFFICE, FAR = "cloud", "office", "far"
 LINKS = {OFFICE: SiteLink(0.040, 1e9 / 8), FAR: SiteLink(0.200, 300e6 / 8)}
 CHECKOUTS_A_CLOUD_MACHINE = 20
+MONTH_S = 30 * 86_400
 TRANSFER_DOLLARS_A_GB = 0.09  # for what the store sends over the links
 
 
@@ -66,6 +67,12 @@ class Layout(Struct):
         for _ in range(hosts - len(counts)):
             counts[max(counts, key=lambda site: self.sizes[site] / counts[site])] += 1
         return [site for site, count in counts.items() for _ in range(count)]
+
+
+def links_of(options: dict[str, Any]) -> dict[str, SiteLink]:
+    share, is_real = options["link_share"], options["real_links"]
+    narrowed = {site: SiteLink(link.round_trip_s, share * link.bytes_per_s, is_real) for site, link in LINKS.items()}
+    return {} if options["all_near"] else narrowed
 
 
 def evenly(chosen: int, checkouts: int) -> list[int]:

@@ -62,6 +62,7 @@ class Trace(Struct):
     reads: list[Read] = []
     shown_commits: list[int] = []  # each advance of the local copy,
     shown_ms: list[int] = []  # and when, in milliseconds from the start
+    shown_by_record: int = 0  # those advances at which it read a record that they had brought
     follows: bool = False  # it was awake and running throughout, so it counts towards visibility
     struck: str = ""  # the fault that the run aimed at it
     ending: tuple[int, str] | None = None  # its last commit and digest; None if it died
@@ -85,6 +86,7 @@ class Mark(Struct):
     time: float
     counts: list[Row]
     store_lag_s: float  # how late the store's loops ran at p99, since the timed part was set up
+    pace_ms: int = 0  # that `head` gave
 
     def since(self, earlier: "Mark") -> Stats:
         return Stats(self.counts) - Stats(earlier.counts)

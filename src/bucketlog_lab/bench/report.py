@@ -10,14 +10,14 @@ from typing import Any, TypeVar
 import msgspec
 
 from bucketlog_lab.bench import model
-from bucketlog_lab.bench.layout import LINKS, TRANSFER_DOLLARS_A_GB
+from bucketlog_lab.bench.layout import LINKS, MONTH_S, TRANSFER_DOLLARS_A_GB
 from bucketlog_lab.bench.records import CpuSample, HostRecord, Outcome, Results, Trace, Write
 from bucketlog_lab.bench.visibility import Visibility
 from bucketlog_lab.store import Stats
 
 T = TypeVar("T", Write, Trace)
 
-MONTH_S = 30 * 86_400
+HOUR_S = 3600
 PROBLEMS_SHOWN = 10
 
 
@@ -35,6 +35,7 @@ class Report:
         self.rows: list[tuple[str, str]] = []
         self.figures: dict[str, Any] = {}
         self.problems: list[str] = []
+        self._row_of: dict[str, int] = {}  # by figure
         self.layout = results.lead.layout
         self._sites = self.layout.sites if len(self.layout.sites) > 1 else []
 
@@ -46,8 +47,15 @@ class Report:
                 yield f"  {site}", f"{site}_", own
 
     def add(self, label: str, text: str, **figures: Any) -> None:
+        self._row_of |= dict.fromkeys(figures, len(self.rows))
         self.rows.append((label, text))
         self.figures |= {name: round(value, 3) if type(value) is float else value for name, value in figures.items()}
+
+    def add_floor(self, name: str, floor: float, wording: str) -> None:
+        """Beside the figure `name`, and as the figure `floor_<name>`. `wording` is a format for the number."""
+        label, text = self.rows[self._row_of[name]]
+        self.rows[self._row_of[name]] = label, f"{text}  [{wording.format(floor)}]"
+        self.figures[f"floor_{name}"] = round(floor, 3)
 
     def add_spread(self, label: str, name: str, seconds: list[float]) -> None:
         """The figures are `<name>_p50_s`, `<name>_p99_s` and `<name>_max_s`."""
@@ -80,6 +88,10 @@ class Report:
             never = f", {seen.never_shown:,} never shown" if seen.never_shown else ""
             quantiles = [seen.quantile_s(fraction) for fraction in (0.5, 0.99, 1)]
             self._add_quantiles(row, figure, quantiles, f"{seen.pairs:,} commit-checkout pairs{never}")
+        if advances := sum(len(trace.shown_commits[1:]) for trace in traces):
+            percent = 100 * sum(trace.shown_by_record for trace in traces if trace.shown_commits) / advances
+            text = f"a read after each of {advances:,} advances; {percent:.0f}% gave a record that had just come"
+            self.add("  timed by", text, new_record_percent=percent)
 
     def add_outcomes(self) -> None:
         for row, prefix, own in self.by_site("writes", self.results.writes):
@@ -105,7 +117,8 @@ class Report:
         for row, prefix, own in self._traffic_by_site(f"requests in {seconds:.1f} s", traffic):
             kinds = ", ".join(f"{count:,} {kind}" for kind, count in own.by_kind().items())
             throttled, up, down = own.requests(status=503), own.bytes_in(), own.bytes_out()
-            text = f"{kinds or 'none'}; {throttled:,} got 503; {up / 1e6:,.1f} MB up, {down / 1e6:,.1f} MB down"
+            lost = ", ".join(f"{own.requests(status=status):,} got {status}" for status in (409, 412, 503))
+            text = f"{kinds or 'none'}; {lost}; {up / 1e6:,.1f} MB up, {down / 1e6:,.1f} MB down"
             figures = {"requests": own.by_kind(), "throttled": throttled, "bytes_in": up, "bytes_out": down}
             figures |= {"dollars": own.dollars(), "throttled_percent": 100 * throttled / max(1, own.requests())}
             self.add(row, text, **{prefix + name: figure for name, figure in figures.items()})
@@ -117,16 +130,32 @@ class Report:
             each = ", ".join(f"{site} {rates[f'{site}_laptop']:,.1f}" for site in laptops)
             figures = {f"{name}_kb_per_s": rate for name, rate in rates.items()}
             self.add("a laptop's download", f"{rates['laptop']:,.1f} kB a second with headers: {each}", **figures)
+            if commits := sum(write.called >= self.results.lead.start for write in self.results.saved):
+                sizes = {site: 1e3 * rates[f"{site}_laptop"] * seconds / commits for site in laptops}
+                figures = {f"{site}_laptop_bytes_a_commit": size for site, size in sizes.items()}
+                self.add(
+                    "  for each commit", ", ".join(f"{s} {size:,.0f} bytes" for s, size in sizes.items()), **figures
+                )
 
-    def add_bill(self, first: str, last: str, label: str = "a month's bill", name: str = "monthly") -> None:
-        """At the pace between two marks. The figures are `<name>_dollars`, and its two parts."""
+    def add_bill(self, first: str, last: str, hourly: Stats) -> None:
+        """At the pace between two marks, with the `hourly` traffic on top."""
         traffic, seconds = self._traffic(first, last)
-        for row, prefix, own in self._traffic_by_site(label, traffic):
+
+        def monthly(own: Stats, every_s: float) -> tuple[float, float]:
             sent = 0 if self.results.options["all_near"] else own.at(*LINKS).bytes_out()
-            requests, transfer = (d * MONTH_S / seconds for d in (own.dollars(), sent / 1e9 * TRANSFER_DOLLARS_A_GB))
+            return own.dollars() * MONTH_S / every_s, sent / 1e9 * TRANSFER_DOLLARS_A_GB * MONTH_S / every_s
+
+        by_site = zip(self._traffic_by_site("a month's bill", traffic), self._traffic_by_site("", hourly), strict=True)
+        for (row, prefix, own), (_, _, upkeep) in by_site:
+            requests, transfer = map(sum, zip(monthly(own, seconds), monthly(upkeep, HOUR_S), strict=True))
             text = f"${requests + transfer:,.0f}: ${requests:,.0f} of requests and ${transfer:,.0f} of transfer"
             parts = {"": requests + transfer, "_request": requests, "_transfer": transfer}
-            self.add(row, text, **{f"{prefix}{name}{part}_dollars": round(cost, 2) for part, cost in parts.items()})
+            self.add(row, text, **{f"{prefix}monthly{part}_dollars": round(cost, 2) for part, cost in parts.items()})
+        dollars = sum(monthly(hourly, HOUR_S))
+        text = (
+            f"${dollars:,.2f} of that, for {hourly.requests():,} requests and {hourly.bytes_out() / 1e6:,.1f} MB down"
+        )
+        self.add("  hourly upkeep", text, monthly_upkeep_dollars=dollars)
 
     def add_cpu(self, until: float | None = None) -> None:
         """From the start until that moment, or the end. The machine's figure counts everything that ran on it."""
@@ -183,7 +212,8 @@ class Report:
         if len(self.problems) > PROBLEMS_SHOWN:
             rows.append(("WRONG", f"and {len(self.problems) - PROBLEMS_SHOWN:,} more"))
         width = max(len(label) for label, _ in rows)
-        figures = " ".join(f"{name}={self.figures[name]}" for name in self.headline)
+        names = [each for name in self.headline for each in (f"floor_{name}", name) if each in self.figures]
+        figures = " ".join(f"{name}={self.figures[name]}" for name in names)
         return "\n".join(
             [
                 f"{lead.workload}: {self.title}",

@@ -106,10 +106,10 @@ class Client(Caller):
         if db:
             await db.close()
 
-    def twin(self) -> "Client":
-        """For offline reads of the same checkout, through a second database."""
+    def twin(self, max_staleness: float | None = None) -> "Client":
+        """For the same checkout through a second database, as for offline reads."""
         twin = copy.copy(self)
-        twin.db, twin._max_staleness = None, None
+        twin.db, twin._max_staleness = None, max_staleness
         return twin
 
     def fail(self, rule: str, detail: str) -> None:

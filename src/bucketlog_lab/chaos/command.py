@@ -6,6 +6,7 @@ import math
 import re
 import shutil
 import tempfile
+from collections.abc import Collection
 from pathlib import Path
 from types import ModuleType
 
@@ -55,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOSTS",
         help="add a timeline that leaves out these hosts, such as 3,4; may be repeated",
     )
+    report.add_argument("--destroyed", type=_host_list, default=[], metavar="HOSTS", help="those that need not finish")
 
 
 def _add_host_arguments(parser: argparse.ArgumentParser) -> None:
@@ -80,11 +82,11 @@ def run(args: argparse.Namespace) -> int:
 def _report(args: argparse.Namespace) -> int:
     if not (runs := load_runs(args.folders, args.run_name)):
         raise FleetError("No run was found there. Give the --out folders of `bucketlog-lab chaos`.")
-    return max(_show(each, args.row_seconds, [[], *args.without]) for each in runs)
+    return max(_show(each, args.row_seconds, [[], *args.without], args.destroyed) for each in runs)
 
 
-def _show(run: Run, row_s: float, leaving_out: list[list[int]]) -> int:
-    verdict, life = judge(run), run.lives[0]
+def _show(run: Run, row_s: float, leaving_out: list[list[int]], destroyed: Collection[int] = ()) -> int:
+    verdict, life = judge(run, destroyed), run.lives[0]
     for hosts in leaving_out:
         print(f"Without hosts {hosts}" if hosts else "All hosts", *timeline(run, row_s, hosts), "", sep="\n")
     if life.start and leaving_out:

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Collection
 
-from bucketlog_lab.bench.records import Trace, Write
+from bucketlog_lab.bench.records import Outcome, Trace, Write
 from bucketlog_lab.bench.report import quantile
 from bucketlog_lab.bench.visibility import Visibility
 from bucketlog_lab.chaos.files import Entry, Run, Shown, host_of
@@ -56,6 +56,7 @@ def _writes(number: int, entries: list[Entry]) -> list[Write]:
             writes.setdefault(entry.id, Write(number, entry.at, {}, label="unknown"))
         elif isinstance(entry, Reply) and not (write := writes[entry.id]).returned:
             write.returned, write.commit = entry.at, entry.commit
+            write.outcome = Outcome.SAVED if entry.commit else write.outcome
             write.label = "conflict" if entry.error == "Conflict" else entry.status
     return list(writes.values())
 

@@ -1,6 +1,7 @@
 """Merges the files of a run, and judges it."""
 
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from bucketlog_lab.chaos.client import REPAIR
@@ -16,7 +17,7 @@ class Verdict:
     lines: list[str]
 
 
-def judge(run: Run) -> Verdict:
+def judge(run: Run, destroyed: Collection[int] = ()) -> Verdict:
     events: list[Event] = run.all(Event)
     vouched = _vouch_for_lost_events(run)
     # Times on two hosts differ by both their errors. A life cut short is taken to drift like the worst.
@@ -38,6 +39,9 @@ def judge(run: Run) -> Verdict:
     ]
     if (hosts := run.lives[0].options["hosts"]) > 1:
         gone = [host for host in range(hosts) if host not in _last_lives(run) or not _last_lives(run)[host].is_complete]
+        if unexplained := [host for host in gone if host not in destroyed]:
+            detail = f"hosts {unexplained} have no ending; if they were meant to stay down, give --destroyed"
+            report.violations.append(Violation("did not finish", detail))
         lines.append(f"hosts: {hosts}, clocks within {1000 * clock_error_s:.1f} ms; did not finish: {gone or 'none'}")
         for life in run.lives:
             if life.start and life.began > life.start.at:

@@ -44,8 +44,8 @@ class History:
         self.log = self._merge_logs()
         self.write_at: dict[int, Sent] = {}
         self.commits_of: dict[str, list[int]] = defaultdict(list)
-        self._place_writes()
         self._lost = [(entry.recovered_from, n) for n, entry in self.log.items() if entry.recovered_from is not None]
+        self._place_writes()
         self.recoveries = [commit for _, commit in self._lost]
         self.freezes: dict[str, list[Frozen]] = defaultdict(list)  # by checkout
         for frozen in self.all(Frozen):
@@ -91,6 +91,9 @@ class History:
         results = {_fingerprint(sent.put): sent for sent in self.sent.values() if sent.job}
         for commit, entry in self.log.items():
             sent = self.sent.get(entry.message)
+            if sent is not None and self.is_lost(commit):  # a transaction may have run again since
+                tries = (each for each in reversed(self.all(Sent)) if each.id == entry.message and each.at <= entry.at)
+                sent = next(tries, sent)
             if sent is None and entry.put and results:
                 sent = results.get(_fingerprint(entry.put))
             if sent is not None:

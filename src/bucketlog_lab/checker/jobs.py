@@ -140,6 +140,8 @@ def _check_causes(history: History, jobs: Jobs) -> None:
         errors = [each.error for each in history.all(Raised) if started and each.generation == started.generation]
         if started is None or not errors:
             history.fail("job spent", f"job {job} failed in commit {failure.commit}, though its code did not")
+        elif {"Unavailable", "OutcomeUnknown"} & set(errors):
+            history.fail("failed by an outage", f"job {job} failed in commit {failure.commit}, with {errors}")
         elif errors == ["LeaseLost"] and not may_have_lost_a_lease(started.process, failure.at):
             history.fail("job spent", f"job {job} failed for want of a lease, though its runner was sound")
 

@@ -14,14 +14,14 @@ class Model:
         self._commits: dict[str, list[int]] = {}
         self._records: dict[str, list[Record | None]] = {}
         self.changes: dict[int, dict[str, Record | None]] = {}
-        self.resets: list[int] = []  # rewinds and recoveries
+        self.resets: dict[int, int] = {}  # each rewind or recovery, and the commit that it went back to
         for commit in sorted(history.write_at.keys() | history.log.keys()):
             sent, entry = history.write_at.get(commit), history.log.get(commit)
             back_to = sent.rewinds_to if sent else None
             if entry is not None:
                 back_to = entry.rewound_to if entry.recovered_from is None else entry.recovered_from
             if back_to is not None:
-                self.resets.append(commit)
+                self.resets[commit] = back_to
                 self._apply(commit, self._difference(commit - 1, back_to))
             elif sent:
                 self._apply(commit, self._effect(history, sent, commit))
@@ -75,7 +75,7 @@ class Model:
             yield self._keys[place]
 
     def _undoing(self, history: History, sent: Sent, reverted: int, commit: int) -> dict[str, Record | None]:
-        """A key that was changed and changed back may have been skipped in between, which only the log can tell."""
+        """A key whose later write was undone may have been skipped in between, which only the log can tell."""
         changes: dict[str, Record | None] = {}
         entry = history.log.get(commit)
         logged = {*entry.put, *entry.delete} if entry and entry.put is not None else None
@@ -87,10 +87,22 @@ class Model:
                 continue
             if now != given and not sent.skips_changed:
                 history.fail("wrong changes", f"{sent} is commit {commit}, but {key!r} had been changed since")
+            is_restored = now == given and (key in logged if logged is not None else not sent.skips_changed)
+            if is_restored and self._was_rewritten(history, key, reverted, commit - 1):
+                history.fail("wrong changes", f"{sent} is commit {commit}, but {key!r} had been written since")
             may_skip = sent.skips_changed and logged is not None and self.commits_changing(key, reverted, commit)
             if now == given and not (may_skip and key not in (logged or ())):
                 changes[key] = (old[0], commit) if old else None
         return changes
+
+    def _was_rewritten(self, history: History, key: str, after: int, through: int) -> bool:
+        """Whether it was written in between, and nothing after that could have undone the write."""
+        later = self.commits_changing(key, after, math.inf)
+        is_undone = max(self.resets, default=0) > after
+        is_undone = is_undone or any(
+            history.write_at[commit].reverts is not None for commit in later if commit in history.write_at
+        )
+        return bool(later) and later[0] <= through and not is_undone
 
     def _effect(self, history: History, sent: Sent, commit: int) -> dict[str, Record | None]:
         if sent.reverts is not None:

@@ -18,8 +18,7 @@ class _Replay:
         self._history, self._terms = history, terms
         self._states: dict[str, str] = {}
         self._leased: set[str] = set()
-        self._done: set[str] = set()
-        self._ended: set[str] = set()  # at some time, with no lease open; a retry may have followed
+        self._relied_on: set[str] = set()  # lost, and another job has started or been cancelled for that
         self._paused: set[str] = set()
 
     def apply(self, entry: Logged) -> None:
@@ -31,8 +30,8 @@ class _Replay:
         before = {job: self._states.get(job) for job in entry.jobs}
         self._states |= entry.jobs
         self._leased -= {lease.removeprefix("job/") for lease in entry.closed}
-        self._done |= {job for job, state in entry.jobs.items() if state == "done"}
-        self._ended |= {job for job, state in self._states.items() if state != "pending"} - self._leased
+        if entry.message.startswith("retry"):
+            self._relied_on -= entry.jobs.keys()
         for job in (lease.removeprefix("job/") for lease in entry.granted):
             if job in self._terms and job not in self._leased:
                 self._check_grant(entry, self._terms[job])
@@ -42,15 +41,26 @@ class _Replay:
 
     def _check_grant(self, entry: Logged, terms: Terms) -> None:
         fail, what = self._history.fail, f"commit {entry.commit} granted job {terms.job}"
-        if unmet := set(terms.after) - (self._done if terms.when == "done" else self._ended):
-            fail("started before its dependencies", f"{what}, which waits for {sorted(unmet)} to be {terms.when}")
-        if terms.queue in self._paused and not entry.message.startswith("resume job"):
-            fail("started while paused", what)
+        if terms.job in self._relied_on:
+            fail("came back from lost", f"{what}, though others have acted on its loss")
+        if not entry.message.startswith("resume job"):
+            if unmet := [job for job in terms.after if not self._is_met(job, terms.when)]:
+                fail("started before its dependencies", f"{what}, which waits for {unmet} to be {terms.when}")
+            if terms.queue in self._paused:
+                fail("started while paused", what)
+            self._relied_on |= {job for job in terms.after if self._states.get(job) == "lost"}
         self._leased.add(terms.job)
         group = sorted(job for job in self._leased if self._terms[job].group == terms.group)
         if 0 < terms.limit < len(group):
             fail("over its limit", f"{what}, so that {group} ran under a limit of {terms.limit}")
 
+    def _is_met(self, job: str, when: str) -> bool:
+        """As of now: a job that has been retried has not ended."""
+        state = self._states.get(job, "pending")
+        return state == "done" if when == "done" else state != "pending" and job not in self._leased
+
     def _check_cancel(self, entry: Logged, terms: Terms) -> None:
         if terms.when == "ended" or all(self._states.get(job) in ("pending", "done") for job in terms.after):
             self._history.fail("groundless cancel", f"commit {entry.commit} cancelled {terms}")
+        if len(causes := [job for job in terms.after if self._states.get(job) not in ("pending", "done")]) == 1:
+            self._relied_on |= {job for job in causes if self._states.get(job) == "lost"}

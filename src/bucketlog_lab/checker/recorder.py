@@ -242,7 +242,11 @@ class Recorder:
                 try:
                     await function(job)
                 except Exception as error:
-                    self.record(Raised, generation=job.generation, error=type(error).__name__)
+                    # A write in doubt whose rounds were collected stays unknown, however long its job waits.
+                    cause = error.__context__ if type(error.__context__).__name__ == "HistoryGone" else error
+                    if type(error.__cause__).__name__ == "DiskError":  # no outage kept it from reading its verdict
+                        cause = error.__cause__ or cause
+                    self.record(Raised, generation=job.generation, error=type(cause).__name__)
                     raise
                 put = {f"result/{job.id}": (id := self.new_id())}
                 self.record(Sent, id=id, put=put, job=job.id, **_fence.get())

@@ -21,7 +21,7 @@ def check_writes(history: History, model: Model) -> None:
             elif reply.status == "saved" and reply.commit in commits:
                 _check_effects(history, model, sent, reply)
         for commit in commits:
-            _check_commit(history, model, sent, commit)
+            _check_commit(history, model, history.write_at[commit], commit)
     _check_callers_order(history)
     _check_recoveries(history)
 
@@ -69,7 +69,12 @@ def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) ->
         return True
 
     if (reverted := sent.reverts) is not None:
-        return any(model.commits_changing(key, reverted, end) for key in model.changes.get(reverted, ()))
+        # A reset that discarded the commit has decided its keys anew, even where it left one absent.
+        at = end - 1
+        for reset, back_to in reversed(model.resets.items()):
+            at = back_to if reverted < reset <= at else at
+        keys = model.changes.get(reverted, ())
+        return any(at < reverted or model.commits_changing(key, reverted, end) for key in keys)
 
     def moments(key: str) -> list[int]:
         return [first, *model.commits_changing(key, first, end)]

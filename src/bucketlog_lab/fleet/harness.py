@@ -29,6 +29,14 @@ def count(text: str) -> int:
     return number
 
 
+def package_folder(text: str) -> str:
+    """The type of --product."""
+    for folder in Path(text, "src", "bucketlog"), Path(text):
+        if (folder / "aio.py").is_file():
+            return str(folder.resolve())
+    raise argparse.ArgumentTypeError("must be a copy of the repository, or of its src/bucketlog")
+
+
 def add_arguments(parser: argparse.ArgumentParser, url: str, *, many_hosts: bool) -> None:
     group = parser.add_argument_group("the store and the hosts")
     group.add_argument("--folder", help="keep the store and checkouts here, and reuse any found (a temporary one)")
@@ -36,6 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser, url: str, *, many_hosts: bool
     group.add_argument("--url", default=url, help="of the log in that store, created if need be (%(default)s)")
     group.add_argument("--store-workers", type=count, default=max(1, CORES // 8), help="processes (%(default)s)")
     group.add_argument("--python", default=sys.executable, help="run the bucketlog that this interpreter has (ours)")
+    group.add_argument("--product", type=package_folder, metavar="DIR", help="run the bucketlog in this source tree")
     group.add_argument("--seed", type=int, help="of the plan and the faults")
     group.add_argument("--run", dest="run_name", metavar="NAME", help="new, and the same on every host (random)")
     parser.set_defaults(hosts=1, host_index=0, out=None)
@@ -90,7 +99,9 @@ class Harness:
             self.store = StoreControl(args.endpoint) if args.endpoint else stack.enter_context(local)
             meetings = f"{self.url}-lab/runs/{self.run}"
             self.hosts = Hosts(self.store.endpoint, meetings, args.host_index, args.hosts, may_fail=self.hosts_may_fail)
-            self.fleet = stack.enter_context(Fleet(args.python))
+            self.fleet = stack.enter_context(Fleet(args.python, args.product))
+            if args.product:  # for `bucketlog` commands
+                self.variables["PYTHONPATH"] = self.fleet.python_path
             self._ending = stack.pop_all()
         return self
 

@@ -66,22 +66,25 @@ class Member:
 class Fleet:
     """A context manager. Members inherit no AWS or bucketlog setting but those given to `spawn`.
 
-    They run this copy of the lab on the product that `python` has installed, which may be of another commit.
+    They run this copy of the lab, on the package in the folder `product` or else the one that `python` has installed.
     """
 
-    def __init__(self, python: str = sys.executable) -> None:
+    def __init__(self, python: str = sys.executable, product: str | None = None) -> None:
         self._python = python
+        self._product = product
 
     def __enter__(self) -> Self:
         self._members: set[Member] = set()
         self._lab_alone = tempfile.TemporaryDirectory(prefix="bucketlog-")  # its own folder may hold our product too
         Path(self._lab_alone.name, "bucketlog_lab").symlink_to(Path(__file__).resolve().parents[1])
-        path = os.pathsep.join(filter(None, [self._lab_alone.name, os.environ.get("PYTHONPATH")]))
+        if self._product:
+            Path(self._lab_alone.name, "bucketlog").symlink_to(self._product)
+        self.python_path = os.pathsep.join(filter(None, [self._lab_alone.name, os.environ.get("PYTHONPATH")]))
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._zygote = subprocess.Popen(
                 [self._python, "-P", "-m", "bucketlog_lab.fleet.zygote", str(theirs.fileno())],
-                env=isolated({"PYTHONPATH": path}),
+                env=isolated({"PYTHONPATH": self.python_path}),
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[theirs.fileno()],

@@ -5,10 +5,12 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from copy import copy
-from datetime import UTC, datetime
+from dataclasses import dataclass
 from hashlib import md5
 from random import Random
 from typing import Any, NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.interface import (
     CREATE,
@@ -20,6 +22,7 @@ from bucketlog.bucket.interface import (
     NotModified,
     Page,
     Stored,
+    Traffic,
     Unknown,
 )
 from bucketlog_lab.simulation.environment import EPOCH_S
@@ -33,14 +36,14 @@ _S3_PER_SECOND = {"read": 5500.0, "write": 3500.0}
 _S3_BYTES_PER_SECOND = 80e6
 _P99_SIGMAS = 2.326
 _PRECONDITION_FAILED = FALSE_REPORTS["resent"]
-_TIMED_OUT = Unknown(Hint.FAILED, "no answer in time")
+_TIMED_OUT = Unknown(Hint.FAILED, "no answer in time", is_timeout=True)
 _HTML = b"<html><body>Please sign in to the network.</body></html>"
 
 
 class StoredObject(NamedTuple):
     body: bytes
     etag: str
-    modified: str
+    modified: float
 
 
 class Request(NamedTuple):
@@ -49,6 +52,23 @@ class Request(NamedTuple):
     method: str
     key: str
     fault: str
+
+
+@dataclass
+class Downlink:
+    """A narrow link from the bucket, which bodies cross one after another. None times out, since its bytes move."""
+
+    bytes_per_s: float
+    carried_bytes: int = 0
+    _free_at: float = 0.0
+
+    async def carry(self, size: int, traffic: Traffic) -> None:
+        self.carried_bytes += size
+        self._free_at = done_at = max(self._free_at, true_time()) + size / self.bytes_per_s
+        while done_at - true_time() > 1:
+            await asyncio.sleep(1)
+            traffic.moved_bytes += 1
+        await asyncio.sleep(done_at - true_time())
 
 
 class VirtualBucket:
@@ -62,8 +82,11 @@ class VirtualBucket:
         self.profile = profile
         self.latency_s = latency_s
         self.distances_s: dict[str, float] = {}  # by machine: added to each of its round trips
+        self.downlinks: dict[str, Downlink] = {}  # by machine
         self.page_keys = 1000
         self.denies_missing = False  # as S3 does under a narrow policy
+        self.has_md5_etags = True  # under KMS they are not
+        self.has_checksums = True  # besides the ETags, as S3 has
         self.clock_error_s = 0.0
         self.objects: dict[str, StoredObject] = {}  # copy it, and put the copy back to roll the bucket back
         self.faults: list[Fault] = []
@@ -118,8 +141,9 @@ class VirtualBucket:
         return self.objects[key].body if key in self.objects else None
 
     def write(self, key: str, body: bytes) -> None:
-        modified = datetime.fromtimestamp(int(self.time()), UTC).isoformat().replace("+00:00", ".000Z")
-        self.objects[key] = StoredObject(body, f'"{md5(body).hexdigest()}"', modified)
+        modified = float(int(self.time()))
+        etag = md5(body if self.has_md5_etags else b"encrypted" + body).hexdigest()
+        self.objects[key] = StoredObject(body, f'"{etag}"', modified)
         if self.on_write is not None:
             self.on_write(key, body)
 
@@ -172,6 +196,7 @@ class BucketClient:
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
+        self.traffic = Traffic()
         self._bucket = bucket
         self._clock_offset_s: float | None = None
 
@@ -195,14 +220,21 @@ class BucketClient:
             if start >= size and (start or length is not None):
                 return Unknown(Hint.FAILED, "416 InvalidRange", 416, "InvalidRange")
             body = found.body[start : None if length is None else start + length]
-            if body and fault in ("corrupt_body", "short_body"):
-                at = self._bucket.random.randrange(len(body))
+            if body and fault in ("corrupt_body", "stuck_bit", "short_body"):
+                at = len(body) // 2 if fault == "stuck_bit" else self._bucket.random.randrange(len(body))
                 if fault == "short_body":
                     return Fetched(body[:at], found.etag, start + at)
                 body = body[:at] + bytes([body[at] ^ 1 << at % 8]) + body[at + 1 :]
             return Fetched(body, found.etag, size)
 
-        return await self._send("GET", key, timeout_s, effect)
+        reply = await self._send("GET", key, timeout_s, effect)
+        if isinstance(reply, Fetched) and (link := self._bucket.downlinks.get(self.name.partition(".")[0])):
+            await link.carry(len(reply.body), self.traffic)
+        return reply
+
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
+        is_same = await self._send("GET", key, timeout_s, lambda _: self._bucket.read(key) == body)
+        return is_same is True and self._bucket.has_checksums
 
     async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
         def effect(fault: str) -> Stored | Unknown:
@@ -222,17 +254,26 @@ class BucketClient:
 
         return await self._send("PUT", key, timeout_s, effect, size=len(body))
 
-    async def list(self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None) -> Page | Unknown:
-        def effect(fault: str) -> Page:
+    async def list(
+        self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None, names: int = 0
+    ) -> Page | Unknown:
+        def effect(fault: str) -> Page | Unknown:
             bucket, first_after = self._bucket, after if token is None else token.removeprefix(">")
             keys = [key for key in bucket.keys(prefix) if key > first_after]
             if fault == "empty_page":
                 return Page([], f">{first_after}")
-            shown = keys[: bucket.page_keys]
+            shown = keys[: min(bucket.page_keys, names or bucket.page_keys)]
             if fault == "short_page" and shown:
                 shown = shown[: bucket.random.randint(1, len(shown))]
+            if fault == "false_end" and shown:
+                keys = shown = shown[: bucket.random.randrange(len(shown))]
             found = [(key, bucket.objects[key]) for key in shown]
             entries = [Listed(key, each.etag, len(each.body), each.modified) for key, each in found]
+            if fault == "garbled_key" and entries:
+                key = entries[which := bucket.random.randrange(len(entries))].key
+                if (at := bucket.random.randrange(len(key))) < len(prefix):
+                    return Unknown(Hint.FAILED, "an entry is outside the prefix", 200)
+                entries[which] = replace(entries[which], key=key[:at] + chr(ord(key[at]) ^ 1) + key[at + 1 :])
             return Page(entries, f">{shown[-1]}" if len(shown) < len(keys) else None)
 
         return await self._send("LIST", prefix, timeout_s, effect)
@@ -286,6 +327,8 @@ class BucketClient:
             if kind in FALSE_REPORTS and (kind != "resent" or method == "PUT"):
                 reply = FALSE_REPORTS[kind]
             back_s = one_way_s + (extra_s if kind in ("slow_reply", "drip_body") else 0.0)
+            if fault and len(reply.body if isinstance(reply, Fetched) else b"") <= fault.spared_bytes:
+                back_s = one_way_s
             if isinstance(reply, Fetched):
                 back_s += bucket.transfer_s(method, len(reply.body))
             elif isinstance(reply, Page) and bucket.profile == "s3":
@@ -303,7 +346,21 @@ class BucketClient:
         if kind == "late_write":
             loop.call_outside(one_way_s, deliver, REFUSALS["outage"])
         timer = loop.call_later(timeout_s + (extra_s if kind == "drip_body" else 0.0), deliver, _TIMED_OUT)
+        dripping = asyncio.create_task(self._drip()) if kind == "drip_body" else None
         try:
             return await future
         finally:
             timer.cancel()
+            if dripping:
+                dripping.cancel()
+
+    async def _drip(self) -> None:
+        await asyncio.sleep(1)
+        self.traffic.under_way += 1
+        try:
+            while True:
+                self.traffic.moved_bytes += 1
+                await asyncio.sleep(0.5)
+        finally:
+            self.traffic.under_way -= 1
+            self.traffic.ended += 1

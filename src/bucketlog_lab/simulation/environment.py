@@ -1,12 +1,15 @@
 """Clocks that drift, jump and stop, and an `Environment` that reads them."""
 
 import asyncio
+import sys
 from collections.abc import Callable
 from contextvars import copy_context
 from functools import partial
 from pathlib import Path
 from random import Random
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.tuning import Tuning
@@ -47,21 +50,23 @@ class Clock:
 class VirtualWakeups(Wakeups):
     """`listening` stands in for one machine's folder of FIFOs. A wake-up runs in its listener's process."""
 
-    def __init__(self, listening: dict[tuple[str, str], Callable[[], object]], group: str, name: str) -> None:
+    def __init__(self, listening: dict[tuple[str, str], Callable[[], object]], group: str) -> None:
         self._listening = listening
-        self._key = group, name
+        self._key = group, ""
 
-    def listen(self, wake: Callable[[], None]) -> None:
-        if self._key not in self._listening:
+    def listen(self, name: str, wake: Callable[[], None]) -> None:
+        if (self._key[0], name) not in self._listening:
+            self.leave()
+            self._key = self._key[0], name
             self._listening[self._key] = partial(running_loop().call_soon, wake, context=copy_context())
             running_loop().current.on_crash.append(self.leave)
 
     def leave(self) -> None:
         self._listening.pop(self._key, None)
 
-    def wake_others(self) -> None:
+    def wake_others(self, is_concerned: Callable[[str], bool]) -> None:
         for key, wake in self._listening.items():
-            if key[0] == self._key[0] and key != self._key:
+            if key[0] == self._key[0] and key != self._key and is_concerned(key[1]):
                 wake()
 
     def listeners(self) -> list[str]:
@@ -71,7 +76,7 @@ class VirtualWakeups(Wakeups):
 class VirtualEnvironment(Environment):
     def __init__(self, seed: int | str = 0, tuning: Tuning | None = None, *, clock: Clock | None = None) -> None:
         """Give each process its own seed, such as its name: equal seeds draw equal ids."""
-        super().__init__(tuning)
+        super().__init__(replace(tuning or Tuning(), worker_changes=sys.maxsize))  # a worker has no virtual machine
         self.name = str(seed)
         self.process = self
         self.random = Random(f"environment {seed}")
@@ -83,6 +88,12 @@ class VirtualEnvironment(Environment):
 
     def now(self) -> float:
         return self.clock.now()
+
+    def secret_bytes(self, count: int) -> bytes:
+        return self.random.randbytes(count)
+
+    def cpu_s(self) -> float:
+        return 0.0
 
     def boot_id(self) -> str:
         return self.clock.boot_id
@@ -99,8 +110,8 @@ class VirtualEnvironment(Environment):
     def cache_folder(self) -> Path | None:
         return self.cache
 
-    def wakeups(self, folder: Path, group: str, name: str) -> Wakeups:
-        return VirtualWakeups(self.listening, group, name)
+    def wakeups(self, folder: Path, group: str) -> Wakeups:
+        return VirtualWakeups(self.listening, group)
 
     def free_disk_bytes(self, folder: Path) -> int:
         return self.free_bytes

@@ -7,7 +7,10 @@ from contextlib import contextmanager
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, InvalidInput, JoinRefused, NotRestored, Unfinished
+from bucketlog_lab.checker.events import Frozen
 from bucketlog_lab.simulation.client import Activity, Client, Stage
 from bucketlog_lab.simulation.plan import Plan, pick
 from bucketlog_lab.simulation.world import Machine, Node
@@ -67,6 +70,9 @@ class Fleet:
         member.machine = source.clone(name, rate) if source else self._stage.world.machine(name, rate)
         if old.cache:
             member.machine.beside(old)
+            # It has the same clock, and its disk may hold readings from before that stood still.
+            freezes = [each for each in self._stage.events if isinstance(each, Frozen) and each.checkout == old.name]
+            self._stage.events += [replace(each, checkout=name) for each in freezes]
         member.must_join, member.must_set_aside = must_join, False
         distances_s = self._stage.world.bucket.distances_s
         distances_s[name] = distances_s[member.name]
@@ -144,7 +150,7 @@ class Fleet:
         rng = Random(f"life of {node.name} {self._stage.world.seed}")
         node.env.offload_s = rng.choice((0, 0, 0.01, 0.2))
         is_one_shot = rng.random() < 0.15
-        timeout_s, max_staleness = rng.choice((2.0, 5.0, 10.0, 30.0)), rng.choice((0, 0, 2.0, 5.0, None))
+        timeout_s, max_staleness = rng.choice(self._plan.timeouts_s), rng.choice(self._plan.stalenesses_s)
         self._stage.note(f"{node.name} starts: {timeout_s=} {max_staleness=} {is_one_shot=}")
         client = await self._open(member, node, timeout_s, max_staleness, follow=not is_one_shot)
         if client is None:

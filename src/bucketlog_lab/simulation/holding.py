@@ -3,10 +3,11 @@
 import asyncio
 from contextlib import suppress
 from copy import copy
+from functools import partial
 from typing import Any
 
 from bucketlog import aio
-from bucketlog.errors import Error, LeaseLost
+from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.checker.events import Troubled
@@ -17,9 +18,11 @@ from bucketlog_lab.simulation.loop import running_loop, true_time
 LOCKS = ("deploy", "index")
 ATTEMPTS = {"once": 1, "thrice": 3}
 _TTLS_S = (3, 3, 4)
+# A job draws its seconds and its number of writes. A long one outlasts a takeover, and is often caught writing.
+_PACES = {"brief": ((0, 0.1), (0, 0, 0, 1, 4)), "usual": ((0, 0.5, 2.5, 5), (0, 0, 0, 1, 4)), "long": ((8,), (2, 8))}
 
 
-async def hold_lock(client: Client) -> None:
+async def hold_lock(client: Client, least_writes: int = 1) -> None:
     """It writes without asking whether it still holds the lease: stopping it is the store's job."""
     rng = client.rng
     async with client.lease(
@@ -27,7 +30,7 @@ async def hold_lock(client: Client) -> None:
     ) as lease:
         client.stage.holders[lease] = client
         try:
-            for _ in range(rng.randint(1, 5)):
+            for _ in range(least_writes + rng.randint(0, 4)):
                 client.note_held(lease)
                 await _write(client)
                 await asyncio.sleep(rng.uniform(0, 2))
@@ -39,11 +42,11 @@ async def impatient_lock(client: Client) -> None:
     await records.impatiently(hold_lock(client), client.rng.expovariate(3))
 
 
-async def _write(client: Client) -> None:
+async def _write(client: Client, fatal: tuple[type[Error], ...] = (LeaseLost,)) -> None:
     write = client.rng.choice((records.put, records.add, records.put_many, records.increment))
     try:
         await client.rng.choice((_directly, _directly, _from_another_task, _through_another_handle))(client, write)
-    except LeaseLost:
+    except fatal:
         raise
     except Error:
         pass
@@ -83,11 +86,16 @@ async def submit_backlog(client: Client) -> None:
     """Mostly brief, so that completions carry claims."""
     id, rng = client.new_id(), client.rng
     jobs: list[Any] = [
-        {"name": rng.choice(("once", "thrice", "thrice")), "id": f"{id}-{n}", "args": {"is_brief": rng.random() < 0.9}}
+        {"name": rng.choice(("once", "thrice", "thrice")), "id": f"{id}-{n}", "args": {"pace": some_pace(client, 0.9)}}
         for n in range(rng.randint(4, 12))
     ]
     with client.operation("submit"):
         await client.node.db.commit(submit=jobs)
+
+
+async def submit_long_job(client: Client) -> None:
+    with client.operation("submit"):
+        await client.node.db.jobs.submit("thrice", client.new_id(), args={"pace": "long"})
 
 
 async def submit_with_records(client: Client) -> None:
@@ -105,19 +113,23 @@ async def cancel_or_retry(client: Client) -> None:
             await jobs.retry(id)
 
 
-async def do_job(client: Client, is_brief: bool) -> None:
+def some_pace(client: Client, brief_share: float) -> str:
+    return "brief" if client.rng.random() < brief_share else "usual"
+
+
+async def do_job(client: Client, pace: str) -> None:
     rng = client.rng
-    seconds, writes = rng.choice((0, 0.1) if is_brief else (0, 0.5, 2.5, 5)), rng.choice((0, 0, 0, 1, 4))
+    seconds, writes = rng.choice(_PACES[pace][0]), rng.choice(_PACES[pace][1])
     try:
         await asyncio.sleep(seconds / (writes + 1))
+        for _ in range(writes):
+            await _write(client, (LeaseLost, Unavailable, OutcomeUnknown))
+            await asyncio.sleep(seconds / (writes + 1))
     except asyncio.CancelledError:
         if client.stage.is_fault_phase and rng.random() < 0.5:  # like a thread, it cannot be stopped
             await asyncio.sleep(rng.choice((1, 15, 15)))
             await _write(client)
         raise
-    for _ in range(writes):
-        await _write(client)
-        await asyncio.sleep(seconds / (writes + 1))
     if rng.random() < 0.05:
         raise ValueError(SECRET)
 
@@ -130,7 +142,7 @@ def definitions(client: Client, *, scheduled: bool = False) -> dict[str, JobDefi
             client.stage.fail("ran beside itself", f"a runner of {client.name} has two attempts at {job.id} under way")
         running.add(job.id)
         try:
-            await do_job(client, bool(job.args and job.args.get("is_brief")))
+            await do_job(client, job.args["pace"] if job.args else "usual")
         finally:
             running.discard(job.id)
 
@@ -154,6 +166,8 @@ async def work(client: Client) -> None:
     jobs = definitions(client, scheduled=client.stage.world.seed % 4 == 0)
     try:
         with client.operation("work"):
+            if jobs["minutely"].schedule and not await client.node.db.schedules.list():
+                await client.node.db.schedules.apply(jobs, names=["minutely"])
             await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
     finally:
         if stopped_at:  # it may take a new lease until it gives up, but its process's next runner is sound
@@ -166,10 +180,11 @@ async def restart_own_job(client: Client) -> None:
     client.stage.retried_jobs.add(id)
 
     async def restart() -> None:
-        with suppress(Error), client.operation("cancel or retry"):
-            await jobs.submit("thrice", id)
+        with suppress(Error), client.operation("cancel or retry"), client.node.db.unfenced():
+            await jobs.submit("thrice", id, args={"pace": "long"})
             await asyncio.sleep(client.rng.uniform(0.5, 2))
             await jobs.cancel(id)
+            await asyncio.sleep(client.rng.choice((0, 6, 6)))  # a callable is given 5 s to stop
             await jobs.retry(id)
 
     running_loop().call_later(12, control.drain)
@@ -183,10 +198,12 @@ async def restart_own_job(client: Client) -> None:
 
 ACTIVITIES: dict[str, Activity] = {
     "hold lock": hold_lock,
+    "hold lock long": partial(hold_lock, least_writes=6),
     "impatient lock": impatient_lock,
     "list leases": list_leases,
     "submit": submit,
     "submit backlog": submit_backlog,
+    "submit long job": submit_long_job,
     "submit with records": submit_with_records,
     "cancel or retry": cancel_or_retry,
     "restart own job": restart_own_job,

@@ -5,6 +5,8 @@ from dataclasses import dataclass, replace
 from random import Random
 from typing import Any
 
+import msgspec
+
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.schedules import KEEP_SCHEDULE, SUBMIT_FOR_LATER
 
@@ -12,8 +14,13 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "window_rounds": (3, 6, 16, 512),
     "proposal_lifetime_s": (2.0, 60.0),
     "large_keys": (8, 20, 2000),
+    "large_bytes": (400, 10 << 20, 10 << 20),
+    "round_reads": (10, 60, 40_000),
     "standing_s": (0.5, 3.0, 60.0),
     "attachment_bytes": (100, 400, 64 << 10),
+    "hefty_bytes": (60, 16 << 10),
+    "announced_bytes": (150, 8 << 20, 8 << 20),
+    "lag_s": (0.0, 0.2),
     "seal_bytes": (1, 600, 2000),
     "inline_min_bytes": (0, 500, 16 << 10),
     "inline_recent_s": (0.0, 1.0, 4.0),
@@ -46,13 +53,15 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "collect_grace_s": (0.0, 0.0, 5.0),
     "kept_snapshots": (1, 3),
     "census_period_s": (5.0, 60.0),
-    "census_one_in": (1, 16),
 }
 
 # Most seeds lean on one theme: activities, and the faults that they have most to fear from.
 THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
-    "locks": (("hold lock",), ("stall a holder", "slow heartbeat then cut off", "unreadable heartbeats")),
-    "jobs": (("work", "submit"), ("stall a holder", "crash", "doubtful writes")),
+    "locks": (
+        ("hold lock", "hold lock long"),
+        ("stall a holder", "oust a holder", "slow heartbeat then cut off", "unreadable heartbeats"),
+    ),
+    "jobs": (("work", "submit", "submit long job"), ("stall a holder", "oust a holder", "crash", "doubtful writes")),
     "backlog": (("work", "submit backlog", "cancel or retry"), ("stall a holder", "crash", "doubtful writes")),
     "pipelines": (
         ("work on pipelines", "submit pipeline", "steer jobs"),
@@ -61,13 +70,13 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "undone jobs": (("work", "submit with records", "cancel or retry", "rewind"), ("pause",)),
     "crowd": (
         ("burst", "change of mind"),
-        ("stall the combiner", "doubtful writes", "echoed posts", "doubtful write then cut off"),
+        ("stall the combiner", "doubtful writes", "echoed posts", "garbled names", "doubtful write then cut off"),
     ),
     "far and large": (
         ("burst", "put many", "transfer", "delete prefix"),
-        ("bell trouble", "unsent posts", "echoed rings", "stall a turn", "stall the combiner"),
+        ("bell trouble", "unsent posts", "echoed rings", "stall a turn", "stall the combiner", "full link"),
     ),
-    "crowded locks": (("burst", "hold lock"), ("stall a holder", "stall the combiner", "echoed posts")),
+    "crowded locks": (("burst", "hold lock"), ("stall a holder", "stall the combiner", "echoed posts", "full link")),
     "upkeep": (
         ("put many", "snapshot", "collect", "rewind", "import"),
         ("pause", "old disk", "doubtful write then cut off"),
@@ -75,10 +84,10 @@ THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
 }
 # These take nothing else, since most other faults would excuse what they look for.
 STRICT_THEMES: dict[str, tuple[str, ...]] = {
-    "outages": ("work", "submit", "submit backlog", "put", "whole outage"),
-    "slow links": ("work", "submit", "put", "import", "slow downloads"),
+    "outages": ("work", "submit", "submit backlog", "submit long job", "put", "whole outage"),
+    "slow links": ("work", "submit long job", "put", "import", "slow downloads"),
     "delays": ("work", SUBMIT_FOR_LATER, "wrong machine date"),
-    "schedules": (KEEP_SCHEDULE, "wrong date", "whole outage", "crash"),
+    "schedules": (KEEP_SCHEDULE, "wrong date", "whole outage", "crash", "hang on the minute"),
 }
 RELOCATE = "back up and move"
 _SCHEDULE_STRETCH = 20  # slots are minutes apart
@@ -100,8 +109,13 @@ class Plan:
     denies_missing: bool
     neighbours: int  # how many of the first members share one machine and its cache
     sharded_crowd: int  # writers at once, from which they spread their posts over the inbox's shards
+    ringing_crowd: int  # and from which they ring no bell, and the combiner keeps the records that it has read
+    backlog: int  # of proposals, beyond which writes wait in line at their writers
     distances_s: list[float]  # of the machines in turn: added to each round trip
     relocates: bool = False  # the store is backed up and moved
+    errands: int = 8  # of the operator who does that, roughly
+    timeouts_s: Sequence[float] = (2.0, 5.0, 10.0, 30.0)  # each process draws one
+    stalenesses_s: Sequence[float | None] = (0, 0, 2.0, 5.0, None)
 
     @classmethod
     def of(cls, seed: int, activities: Iterable[str], faults: Iterable[str], only: Collection[str] = ()) -> "Plan":
@@ -125,6 +139,8 @@ class Plan:
             rng.random() < 0.1,
             Random(f"neighbours {seed}").choice((0, 0, 1, 2, 3, 8)),
             rng.choice((2, 100)),
+            Random(f"ringing {seed}").choice((2, 40, 40)),
+            Random(f"backlog {seed}").choice((1, 4000, 4000)),
             rng.choices(rng.choice(((0.0,), (0.0, 0.04, 0.2))), k=6),
         )
         if only := only or STRICT_THEMES.get(theme or "", ()):
@@ -136,6 +152,11 @@ class Plan:
             fault_phase_s, gap_s = plan.fault_phase_s * _SCHEDULE_STRETCH, plan.fault_gap_s * _SCHEDULE_STRETCH
             plan = replace(plan, fault_phase_s=fault_phase_s, fault_gap_s=gap_s, processes=[1, 1])
         return plan
+
+    def fixing(self, **settings: Any) -> "Plan":
+        """With these values, of its own fields or its tuning's, in place of those that were drawn."""
+        tuned = {name: settings.pop(name) for name in _TUNINGS if name in settings}
+        return replace(self, tuning=msgspec.structs.replace(self.tuning, **tuned), **settings)
 
 
 def _some(names: Iterable[str], seed: int, share: float) -> dict[str, float]:

@@ -12,8 +12,13 @@ from bucketlog.jobs.chores import Chores
 from bucketlog.jobs.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
+from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Forejudgement
+from bucketlog.protocol.head_read import HeadRead
+from bucketlog.protocol.sealed_names import Seal
+from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.writer.pending import PendingWrites
+from bucketlog.writer.read_ahead import ReadAhead
 
 _CALLS = {
     "job: next claim sought": (Runner, "_prepare_next"),
@@ -23,7 +28,12 @@ _CALLS = {
     "local: folded": (tidy, "fold"),
     "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
+    "poll: aimed by a glance": (HeadRead, "aim_by"),
+    "poll: part of a segment read": (SharedObjects, "read_range"),
+    "write: answered ahead of the copy": (Answer, "decision"),
     "write: judged ahead": (Forejudgement, "build"),
+    "write: records kept": (ReadAhead, "advance"),
+    "write: sealed name read": (Seal, "open"),
     "write: transaction queued": (Turn, "take"),
 }
 

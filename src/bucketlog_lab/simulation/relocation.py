@@ -1,8 +1,12 @@
-"""An operator backs the store up and moves it, again and again, with processes that are killed or paused midway."""
+"""An operator backs the store up and moves it, again and again, with processes that are killed or paused midway.
+
+Others make copies and try to bring them to life, and leave objects of their own under the store's prefix.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 from bucketlog import aio
@@ -17,8 +21,9 @@ from bucketlog_lab.simulation.world import Node
 PLACES = ("s3://virtual/store", "s3://virtual/second", "s3://elsewhere/third")
 BACKUP = "s3://virtual/backup"
 COPY = "s3://virtual/copy"  # made by some other tool
+FOREIGN = ".bak"  # ends the keys of objects that bucketlog did not write
 
-Errand = Callable[[aio.Database], Awaitable[object]]
+Errand = Callable[[Node], Awaitable[object]]
 
 
 class Relocator:
@@ -28,37 +33,58 @@ class Relocator:
         self._fleet = fleet
         self._rng = Random(f"relocation {stage.world.seed}")
         self._operator = Member("operator", fleet.members[0].machine.clone("operator"))
+        self._rescuer = Member("rescuer", fleet.members[0].machine.clone("rescuer"))  # it never follows the log
         self._paused: list[asyncio.Task[bool]] = []
 
     async def run(self) -> None:
         stage, rng, here = self._stage, self._rng, PLACES[0]
         while stage.is_fault_phase:
-            await asyncio.sleep(rng.uniform(0, self._plan.fault_phase_s / 4))
+            await asyncio.sleep(rng.uniform(0, 2 * self._plan.fault_phase_s / self._plan.errands))
             if rng.random() < 0.4:
-                await self._try(lambda db: db.backup(BACKUP))
-            elif rng.random() < 0.2:
-                await self._write_to_a_copy(here)
+                await self._try(self._operator, partial(_back_up, BACKUP))
+            elif rng.random() < 0.3:
+                await self._revive_a_copy(here)
             else:
-                here = rng.choice([url for url in PLACES if url != here])
-                await self._move(here)
+                await self._move(rng.choice([url for url in PLACES if url != here]))
+                here = self._open_place() or here
+            self._leave_a_lookalike(here)
         await asyncio.gather(*self._paused)
 
     async def _move(self, url: str) -> None:
-        while not await self._try(lambda db: db.move(url)):
+        while not await self._try(self._operator, partial(_move, url)):
             await asyncio.sleep(self._rng.expovariate(1))
+            if not self._open_place() and self._stage.is_fault_phase and self._rng.random() < 0.6:
+                return await self._recover(self._rng.choice(PLACES))
         self._stage.reached["moved"] += 1
 
-    async def _try(self, errand: Errand) -> bool:
+    async def _recover(self, url: str) -> None:
+        """In place of finishing the move. The checkout is far behind, and yet may lose nothing."""
+        while not self._open_place():
+            await self._try(self._rescuer, partial(_recover, url))
+            await asyncio.sleep(self._rng.expovariate(1))
+
+    def _open_place(self) -> str | None:
+        heads = {url: self._stage.world.bucket.place(url).read(names.HEAD) or b"" for url in PLACES}
+        return next((url for url, head in heads.items() if kind_of(head) == Kind.FRONT), None)
+
+    def _leave_a_lookalike(self, url: str) -> None:
+        place = self._stage.world.bucket.place(url)
+        key = self._rng.choice(sorted(place.objects))
+        place.objects[key + FOREIGN] = place.objects[key]
+
+    async def _try(self, member: Member, errand: Errand) -> bool:
         """Whether it finished. One that is paused goes on later, beside its successors."""
-        rng, bucket, node = self._rng, self._stage.world.bucket, self._operator.machine.new_node()
+        rng, bucket, node = self._rng, self._stage.world.bucket, member.machine.new_node()
         mishap = rng.choice(("kill", "pause", "", "")) if self._stage.is_fault_phase else ""
-        working = node.spawn(self._attempt(node, errand))
+        working = node.spawn(self._attempt(member, node, errand))
         ending = asyncio.create_task(ends(node, working))
         # Most mishaps come near the swaps of `head`, where they matter.
         key, times = rng.choice((("", rng.randint(1, 150)), ("head", rng.randint(1, 4)), ("leases/", 1)))
+        at_the_closing = self._open_place() and rng.random() < 0.5
         while mishap and not ending.done():
             await asyncio.wait([ending], timeout=0.02)
-            if bucket.count("PUT", key, node.name) >= times and not ending.done():
+            is_due = not self._open_place() if at_the_closing else bucket.count("PUT", key, node.name) >= times
+            if is_due and not ending.done():
                 self._stage.reached[f"mover: {mishap}"] += 1
                 if mishap == "kill":
                     node.crash()
@@ -69,15 +95,14 @@ class Relocator:
                 return False
         return await ending and working.result()
 
-    async def _attempt(self, node: Node, errand: Errand) -> bool:
-        with self._fleet.tolerating_errors(self._operator, node), suppress(Conflict, JoinRefused):
-            async with await node.open(follow=False, timeout=CALM_TIMEOUT_S) as db:
-                await errand(db)
-                return True
+    async def _attempt(self, member: Member, node: Node, errand: Errand) -> bool:
+        with self._fleet.tolerating_errors(member, node), suppress(Conflict, JoinRefused):
+            await errand(node)
+            return True
         return False
 
-    async def _write_to_a_copy(self, original: str) -> None:
-        """The witness sees whether it takes."""
+    async def _revive_a_copy(self, original: str) -> None:
+        """By a write, and by a recovery once it has lost its head. The witness sees whether either takes."""
         world = self._stage.world
         place = world.bucket.place(COPY)
         place.objects = dict(world.bucket.place(original).objects)
@@ -94,5 +119,24 @@ class Relocator:
                         await db.put("stray", 1)
                     except NotLive:
                         self._stage.reached["copy refused a write"] += 1
+                del place.objects[names.HEAD]
+                try:
+                    await _recover(None, node)
+                except NotLive:
+                    self._stage.reached["copy refused a recovery"] += 1
 
         await ends(node, node.spawn(write()))
+
+
+async def _back_up(url: str, node: Node) -> None:
+    async with await node.open(follow=False, timeout=CALM_TIMEOUT_S) as db:
+        await db.backup(url)
+
+
+async def _move(url: str, node: Node) -> None:
+    async with await node.open(follow=False, timeout=CALM_TIMEOUT_S) as db:
+        await db.move(url)
+
+
+async def _recover(url: str | None, node: Node) -> None:
+    await aio.recover(node.machine.path, to=url, environment=node.env, bucket=node.bucket, timeout=CALM_TIMEOUT_S)

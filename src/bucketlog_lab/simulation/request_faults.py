@@ -37,10 +37,13 @@ OTHER_KINDS = (
     "hold",  # waits for `release` before its effect, even if the client has left
     "hold_reply",  # waits for `release` after its effect
     "corrupt_body",  # one bit of a read is flipped
+    "stuck_bit",  # the same bit of every read of an object, as by a cache with a bad copy
     "short_body",  # a read gets a leading part of the object, announced as the whole
     "wrong_date",  # the reply's Date is out by `seconds`
     "short_page",
     "empty_page",
+    "false_end",  # a page stops early, perhaps at once, and says that it is the last
+    "garbled_key",  # one character of one listed key is wrong
     "ignore_if_match",
     "ignore_if_none_match",
 )
@@ -57,6 +60,7 @@ class Fault:
     count: int | None = None  # strike only this many times
     skip: int = 0  # after letting this many through
     seconds: float = 0.0
+    spared_bytes: int = -1  # a read of no more than this does not drip
     when: Callable[[str], bool] | None = None  # a further test of the key
     fired: int = 0
     held: list[Callable[[], None]] = field(default_factory=list, repr=False)

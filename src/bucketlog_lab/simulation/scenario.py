@@ -10,12 +10,13 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from hashlib import sha256
+from typing import Any
 from unittest import mock
 
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import HistoryGone
 from bucketlog.protocol.proposals import parse_id, window_of
-from bucketlog.writer import pacing
+from bucketlog.writer import timing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
 from bucketlog_lab.simulation import holding, pipelines, records, schedules, upkeep
@@ -47,9 +48,9 @@ class Result:
     trace: list[str]
 
 
-def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) -> Result:
-    """`only` names the activities and faults to use, in place of those that the seed would draw."""
-    plan = Plan.of(seed, ACTIVITIES, FAULTS, only)
+def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **settings: Any) -> Result:
+    """`only` names the activities and faults, and `settings` any more of the plan, in place of what the seed draws."""
+    plan = Plan.of(seed, ACTIVITIES, FAULTS, only).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
     with (
@@ -57,8 +58,14 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = ()) ->
         World(seed, plan.tuning, bucket) as world,
     ):
         stage = Stage(world)
-        sharding = mock.patch.object(pacing, "_SHARDED_CROWD", plan.sharded_crowd)
-        with _logging_to(stage), counting(stage.reached), sharding, mock.patch.dict(os.environ, JOB_TOKEN=SECRET):
+        crowds = mock.patch.multiple(
+            timing,
+            _SHARDED_CROWD=plan.sharded_crowd,
+            _RINGING_CROWD=plan.ringing_crowd,
+            _BACKLOG=plan.backlog,
+            _LEAST_POSTED=1,
+        )
+        with _logging_to(stage), counting(stage.reached), crowds, mock.patch.dict(os.environ, JOB_TOKEN=SECRET):
             try:
                 run(_faults_then_calm(stage, plan), limit_s=_TIME_LIMIT_S)
             except Stuck as error:

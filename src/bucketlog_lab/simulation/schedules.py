@@ -15,7 +15,7 @@ KEEP_SCHEDULE = "keep schedule"
 SUBMIT_FOR_LATER = "submit for later"
 _DATE_ERROR_S = 4.0  # a clock that is out by less is taken to agree
 _NAME = "report"
-_SCHEDULES = ("0-59/2 * * * *", "1-59/2 * * * *")
+_APPLIED, _ON_A_BRANCH = _SCHEDULES = "0-59/2 * * * *", "1-59/2 * * * *"
 _PERIOD_S = 120.0
 
 
@@ -27,11 +27,14 @@ async def submit_for_later(client: Client) -> None:
 
 
 async def keep_schedule(client: Client) -> None:
-    await _serve(client, client.rng.choice(_SCHEDULES), client.rng.uniform(30, 150))
+    if (schedule := client.rng.choice(_SCHEDULES)) == _APPLIED:
+        await _apply(client)
+    await _serve(client, schedule, client.rng.uniform(30, 150))
 
 
 async def audit(clients: list[Client]) -> None:
-    """Whichever definition the store has taken, a runner with that one is now up for two periods."""
+    """A runner with each definition is now up for two periods."""
+    await clients[0].node.run(_apply(clients[0]))
     served_from = true_time()
     runners = zip(clients, _SCHEDULES, strict=False)
     await asyncio.gather(*(client.node.run(_serve(client, schedule, 2 * _PERIOD_S)) for client, schedule in runners))
@@ -40,10 +43,17 @@ async def audit(clients: list[Client]) -> None:
 
 def definitions(client: Client, schedule: str | None = None) -> dict[str, JobDefinition]:
     async def report(job: Any) -> None:
-        client.record(Due, job=job.id, at=(slot_of(_NAME, job.id) or 0) - EPOCH_S - _DATE_ERROR_S)
+        if (slot := slot_of(_NAME, job.id) or 0) % _PERIOD_S:
+            client.stage.fail("schedule never applied", f"{job.id} is a slot of {_ON_A_BRANCH!r}")
+        client.record(Due, job=job.id, at=slot - EPOCH_S - _DATE_ERROR_S)
         await asyncio.sleep(1)
 
     return {_NAME: JobDefinition(function=client.job(report), schedule=schedule)}
+
+
+async def _apply(client: Client) -> None:
+    with client.operation("apply"):
+        await client.node.db.apply(definitions(client, _APPLIED))
 
 
 async def _serve(client: Client, schedule: str, seconds: float) -> None:

@@ -1,14 +1,16 @@
 """Watches every version of `head` as it lands.
 
 It records the log for the checker, counts the rare paths, and sees to it that nothing `head` needs is missing,
-nothing is forgotten before its time, and no job's output is logged.
+nothing is forgotten before its time or left behind by a copy, and no job's output is logged.
 """
 
 import json
 from collections import defaultdict
 from functools import partial
 
+from bucketlog.jobs import ledger
 from bucketlog.jobs.keys import JOB
+from bucketlog.jobs.output import prefix_of
 from bucketlog.leases.grants import lease_key
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
@@ -21,9 +23,10 @@ from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
-from bucketlog_lab.simulation.relocation import BACKUP, COPY, PLACES
+from bucketlog_lab.simulation.relocation import BACKUP, COPY, FOREIGN, PLACES
 
 _GRANTS = lease_key("")
+_RAISED = b"ValueError: "  # and a message, which may have been masked
 
 
 class Witness:
@@ -38,9 +41,13 @@ class Witness:
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
+        self._slots: set[str] = set()  # the ids of scheduled jobs
+        self._outputs: dict[str, tuple[int, bytes]] = {}  # by key: the commit that called it shared, and its bytes
 
     def _on_delete(self, place: VirtualBucket, key: str) -> None:
         self._stage.reached[f"deleted: {_folder(key)}"] += 1
+        if key.endswith(FOREIGN):
+            self._stage.fail("foreign object deleted", f"bucketlog did not write {key}")
         needed = self._needed if place is self._bucket else self._backed_up.get(place.url, ())
         if key in needed and not self._stage.is_bucket_lost:
             self._stage.fail("live object deleted", f"head needs {key}")
@@ -55,7 +62,7 @@ class Witness:
             return
         before, head = self._head, HeadBytes(body).whole()
         self._head, self._stage.round = head, head.position.round
-        self._stage.is_turn = bool(head.combining.turn_ms)
+        self._stage.is_turn = bool(head.combining.guest)
         if before is None:
             return
         frame = head.frames[-1]
@@ -77,18 +84,21 @@ class Witness:
         """False for a backup's and a closed place's. At most one place may take rounds."""
         stage, kind, is_open = self._stage, kind_of(body), self._closed_at is None
         if kind == Kind.CLOSED:
-            self._closed_at = true_time()
-            if place is not self._bucket or HeadBytes(handover_in(body).head).whole() != self._head:
+            self._closed_at, last = self._closed_at or true_time(), handover_in(body).head
+            is_recovery = not (last or is_open)  # of a move that did not finish
+            if not is_recovery and (place is not self._bucket or HeadBytes(last).whole() != self._head):
                 stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
         elif kind == Kind.BACKUP and place is not self._bucket:
             self._backed_up[place.url] = set()
             if len(body) > ENVELOPE_BYTES:
                 self._backed_up[place.url] = self._require_objects(place, HeadBytes(body).whole())
+                self._require_outputs(place, body)
                 stage.reached["backed up"] += 1
-        elif kind == Kind.FRONT and is_open == (place is self._bucket):
+        elif kind == Kind.FRONT and (is_open == (place is self._bucket) or (not is_open and _is_recovery(body))):
             if self._closed_at is not None:
                 stage.events.append(Troubled(began=self._closed_at, at=true_time()))
                 self._backed_up[place.url] = self._backed_up[self._bucket.url] = set()
+                self._require_outputs(place, body)
             self._bucket, self._closed_at = place, None
             return True
         else:
@@ -103,8 +113,9 @@ class Witness:
             "snapshot listed": new.snapshots[-1] != old.snapshots[-1],
             "segments merged": new.first_round == old.first_round and not set(old.segments) <= set(new.segments),
             "combiner named": bool(head.combining.combiner and not before.combining.combiner),
-            "combiner standing": bool(head.combining.holder and not head.combining.combiner),
-            "turn given": bool(head.combining.turn_ms),
+            "combiner shared": head.combining.is_shared,
+            "origin moved": head.origins != before.origins,
+            "turn given": bool(head.combining.guest),
             "combiner replaced": len({b"", before.combining.combiner, head.combining.combiner}) == 3,
             "round of several authors": len({note.author for note in head.frames[-1].notes()} - {""}) > 1,
         }
@@ -133,10 +144,26 @@ class Witness:
             self._stage.fail("live object deleted", f"round {head.position.round} needs {missing} at {place.url}")
         return needed
 
+    def _require_outputs(self, place: VirtualBucket, head: bytes) -> None:
+        reached = HeadBytes(head).header.position.commit
+        for key, (commit, body) in self._outputs.items():
+            self._stage.reached["output copied"] += 1
+            if commit <= reached and place.read(key) != body:
+                self._stage.fail("output lost", f"{place.url} lacks {key}, which commit {commit} calls shared")
+
+    def _note_outputs(self, id: str, record: bytes, commit: int) -> None:
+        for attempt in ledger.decode(record, ledger.JobRecord).attempts:
+            prefix = prefix_of(id, attempt.generation)
+            if attempt.is_output_shared and prefix + "end" not in self._outputs and not self._stage.was_bucket_lost:
+                keys = [key for key in self._bucket.keys(prefix) if not key.endswith(FOREIGN)]
+                self._outputs |= {key: (commit, self._bucket.objects[key].body) for key in keys}
+                if prefix + "end" not in keys:
+                    self._stage.fail("output lost", f"commit {commit} calls {prefix} shared, and it is not there")
+
     def _require_history(self, before: Head, head: Head) -> None:
         """No run is as long as the history that a store keeps by default."""
         stage = self._stage
-        is_excused = stage.is_history_shortened or stage.was_bucket_lost
+        is_excused = stage.is_history_shortened or stage.was_bucket_lost or head.index.lineages[-1].cause == "recover"
         if head.index.snapshots[0] != before.index.snapshots[0] and not is_excused:
             stage.fail("forgot too soon", f"round {head.position.round} dropped history")
 
@@ -165,10 +192,17 @@ class Witness:
             records = {key.decode(): value for key, value in written.items() if not key.startswith(SYSTEM)}
             leases = {key[len(_GRANTS) :].decode(): value for key, value in written.items() if key.startswith(_GRANTS)}
             jobs = {key[len(JOB) :].decode(): value for key, value in written.items() if key.startswith(JOB)}
-            if any(SECRET.encode() in value for value in written.values() if value):
+            if any(text in value for text in (SECRET.encode(), _RAISED) for value in written.values() if value):
                 self._stage.fail("output logged", f"commit {commit} holds what a job raised")
             if forgotten := [id for id, value in jobs.items() if value is None]:
                 self._stage.fail("forgot too soon", f"commit {commit} dropped the jobs {forgotten}")
+            if note.message == "submit scheduled jobs" and not self._stage.was_bucket_lost:
+                if again := sorted(self._slots & jobs.keys()):
+                    self._stage.fail("slot run twice", f"commit {commit} submitted {again} again")
+                self._slots.update(jobs)
+            for id, record in jobs.items():
+                if record:
+                    self._note_outputs(id, record, commit)
             entry = Logged(
                 at=true_time(),
                 commit=commit,
@@ -191,6 +225,12 @@ class Witness:
         for lease, client in self._stage.holders.items():
             if not client.node.crashed:
                 client.note_held(lease)
+
+
+def _is_recovery(body: bytes) -> bool:
+    """Only that may reopen the place that has just been closed."""
+    head = HeadBytes(body).whole()
+    return (head.index.lineages[-1].cause, head.index.lineages[-1].commit) == ("recover", head.position.commit)
 
 
 def _folder(key: str) -> str:

@@ -128,7 +128,7 @@ class Machine:
     def clone(self, name: str, clock_rate: float = 1.0) -> "Machine":
         """A new machine with a copy of this one's disk as it is now."""
         twin = self.world.machine(name, clock_rate)
-        shutil.copytree(self.path, twin.path, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*-shm"))
+        shutil.copytree(self.path, twin.path, dirs_exist_ok=True)
         return twin
 
     def _boot(self, rate: float) -> Clock:

@@ -36,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FAULT",
         help=f"repeatable; such as 'internal method=PUT prefix=demo/ probability=0.01'. Kinds: {', '.join(KINDS)}",
     )
-    parser.add_argument("--profile", choices=PROFILE_NAMES, help="s3 adds S3's latency, bandwidth and rate limits")
+    parser.add_argument("--profile", choices=PROFILE_NAMES, help="S3's latency and limits; harsh is a bad day of it")
     parser.add_argument("--seed", type=int, help="for faults and latencies (default 0)")
 
     serving = parser.add_argument_group("serving")

@@ -2,6 +2,7 @@
 
 import http.client
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from typing import Literal, NamedTuple
@@ -104,6 +105,12 @@ class StoreControl:
 
     def stats(self, client: str | None = None) -> Stats:
         return Stats(msgspec.json.decode(self._call("stats", client), type=list[Row]))
+
+    def requests_by_client(self) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        for client, count in msgspec.json.decode(self._call("clients"), type=list[tuple[str, int]]):
+            counts[client] += count
+        return counts
 
     def lag_s(self, share: float = 0.99) -> float:
         """How late the workers' timers have run since the counts began. If it is large, so is the store's error."""

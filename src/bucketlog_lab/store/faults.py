@@ -28,6 +28,7 @@ BODY_FAULTS: Final = ("cut_body", "drip_body", "corrupt_body")
 DELAYS: Final = ("latency", "hold", "hold_reply", "late_write")
 DEMANDED_HEADERS: Final = {
     "require_sse": (("x-amz-server-side-encryption",), "AccessDenied"),
+    "require_condition": (("if-match", "if-none-match"), "AccessDenied"),
     "require_checksum": (("content-md5", "x-amz-sdk-checksum-algorithm"), "InvalidRequest"),
 }
 # What real servers have shown.

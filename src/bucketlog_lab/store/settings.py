@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog_lab.store.faults import Fault
 
@@ -27,6 +28,18 @@ class Latency(Struct, frozen=True):
     def lognormal(self) -> tuple[float, float]:
         return math.log(self.p50_s), math.log(self.p99_s / self.p50_s) / P99_STANDARD_DEVIATIONS
 
+    @property
+    def mean_s(self) -> float:
+        mu, sigma = self.lognormal()
+        return math.exp(mu + sigma**2 / 2)
+
+
+class Handshake(Struct, frozen=True):
+    """What TLS 1.3 adds to a new connection, beside one round trip."""
+
+    seconds: float
+    bytes_out: int  # mostly certificates
+
 
 class Profile(Struct, frozen=True):
     read: Latency
@@ -36,18 +49,33 @@ class Profile(Struct, frozen=True):
     connection_bytes_per_s: float
     reads_per_s: float
     writes_per_s: float
+    tls: Handshake | None = None
+    requests_a_connection: int | None = None
+    idle_close_s: float | None = None
+    overlaps_conflict: bool = False  # a conditional write that loses to one under way gets 409, not 412
 
 
+_S3: Final = Profile(
+    read=Latency(0.025, 0.090),
+    write=Latency(0.060, 0.160),
+    listing=Latency(0.060, 0.180),
+    listed_key_s=0.0001,
+    connection_bytes_per_s=80e6,
+    reads_per_s=5500,
+    writes_per_s=3500,
+)
 PROFILES: Final = {
-    "s3": Profile(
-        read=Latency(0.025, 0.090),
-        write=Latency(0.060, 0.160),
-        listing=Latency(0.060, 0.180),
-        listed_key_s=0.0001,
-        connection_bytes_per_s=80e6,
-        reads_per_s=5500,
-        writes_per_s=3500,
-    )
+    "s3": _S3,
+    "harsh": replace(
+        _S3,
+        read=Latency(0.025, 0.113),
+        write=Latency(0.070, 0.200),
+        listing=Latency(0.070, 0.225),
+        tls=Handshake(seconds=0.010, bytes_out=5000),
+        requests_a_connection=100,
+        idle_close_s=20.0,
+        overlaps_conflict=True,
+    ),
 }
 
 
@@ -56,6 +84,7 @@ class SiteLink(Struct, frozen=True, forbid_unknown_fields=True):
 
     round_trip_s: float
     bytes_per_s: float
+    is_real: bool = False  # the network makes it, and the store adds only the round trip of a TLS handshake
 
     def __post_init__(self) -> None:
         if not (0 <= self.round_trip_s <= 60 and 1 <= self.bytes_per_s < math.inf):

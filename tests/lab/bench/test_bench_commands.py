@@ -23,6 +23,7 @@ RUNS = {
     "everyday": "--checkouts 4 --runners 2 --seconds 2 --peak-s 0.3 --failing 0.05",
     "burst": "--checkouts 6 --commits 30",
     "sustained": "--writers 2 --seconds 1",
+    "sustained --rate 40": "--writers 2 --seconds 1",
     "lone": "--seconds 1 --gap-s 0.02",
     "writers": "--writers 2 --seconds 1 --peers plain",
     "tasks": "--tasks 4 --seconds 1 --peers",
@@ -51,6 +52,16 @@ RUNS = {
     "held-leases": "--checkouts 3 --seconds 1 --lead-in-s 1",
     "herd": "--checkouts 3 --commits 100",
 }
+SLOW_READS = """
+import asyncio
+
+async def get(self, key, quick=Database.get):
+    record = await quick(self, key)
+    await asyncio.sleep(0.5)
+    return record
+
+Database.get = get
+"""
 
 
 def lab(*arguments):
@@ -81,7 +92,9 @@ def test_the_reference_fleet_is_the_default_and_its_figures_add_up_by_site():
     assert run["far_saved_p50_s"] >= 0.2 and run["from_far_visible_p50_s"] >= 0.1
     assert run["cloud_monthly_transfer_dollars"] == 0
     laptops_gb_a_month = 3 * run["laptop_kb_per_s"] * 30 * 86_400 / 1e6
-    assert run["monthly_transfer_dollars"] == pytest.approx(0.09 * laptops_gb_a_month, abs=0.02) != 0
+    upkeep_transfer = run["monthly_transfer_dollars"] - 0.09 * laptops_gb_a_month
+    assert laptops_gb_a_month > 0 and -0.02 <= upkeep_transfer <= run["monthly_upkeep_dollars"] + 0.02
+    assert run["monthly_upkeep_dollars"] > 0 and run["new_record_percent"] > 0
     assert all(run[f"{site}_machine_cpu_ms"] > 0 for site in sites)
 
 
@@ -94,6 +107,33 @@ def test_another_installation_is_measured_by_this_lab(tmp_path):
     (packages / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
     run = figures("bench", "burst", "--checkouts=3", f"--python={tmp_path}/venv/bin/python", *SMALL)
     assert run["passed"] and run["product"] == str(packages / "bucketlog")
+
+
+def test_another_source_tree_is_measured_by_members_and_by_commands(tmp_path):
+    package = shutil.copytree(Path(bucketlog.__file__).parent, tmp_path / "src" / "bucketlog")
+    with (package / "cli" / "__init__.py").open("a") as source:
+        source.write(f"open({str(tmp_path / 'ran')!r}, 'w').close()\n")
+    run = figures("bench", "one-shot", "--writers=1", "--commits=1", f"--product={tmp_path}", *SMALL)
+    assert run["passed"] and run["product"] == str(package) and (tmp_path / "ran").exists()
+    assert "must be a copy of the repository" in lab("bench", "burst", f"--product={tmp_path / 'src'}").stderr
+
+
+def test_a_commit_is_not_visible_until_a_read_gives_its_record(tmp_path):
+    package = shutil.copytree(Path(bucketlog.__file__).parent, tmp_path / "bucketlog")
+    with (package / "aio.py").open("a") as source:
+        source.write(SLOW_READS)
+    run = figures("bench", "burst", "--checkouts=3", "--commits=30", f"--product={package}", *SMALL)
+    assert run["passed"] and run["visible_p50_s"] >= 0.5
+
+
+def test_a_burst_is_reported_beside_its_floor():
+    done = lab("bench", "burst", "--checkouts=4", "--records=500", "--profile=harsh")
+    assert re.search(r"all saved .* \[floor [\d.]+ s\]", done.stdout) and "floor_all_saved_s=" in done.stdout
+
+
+def test_idle_runners_are_counted_by_machine():
+    run = figures("bench", "idle-runners", "--runners=2", "--seconds=3", "--settle-s=1", *SMALL)
+    assert run["passed"] and run["shared_cpu_percent"] > 0 and run["reads_checked"] > 500
 
 
 def test_readers_see_every_commit_with_its_value():
@@ -156,3 +196,8 @@ def test_the_demo_passes():
     run = figures("demo", "--checkouts", 5, "--records", 2000)
     assert run["passed"] and run["jobs_done"] == run["jobs"] == 16
     assert run["starts"] in (17, 18)  # the killed runner's job starts again, and the paused one's only if it was taken
+
+
+def test_commands_and_a_shell_job_run_over_tls_with_a_role():
+    run = figures("bench", "shell", "--repeats=1", "--only", "get", "job", *SMALL)
+    assert run["passed"] and run["far_job_s"] > 0 and run["cloud_get_cpu_s"] > 0

@@ -1,6 +1,7 @@
 """The reference fleet's shape, and who writes in it."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
@@ -47,11 +48,20 @@ def test_a_bursts_writers_and_commits_are_in_proportion_at_each_site():
 @pytest.mark.parametrize("seed", range(5))
 def test_an_everyday_run_has_a_thousand_commits_from_any_checkout_alike(seed):
     options = {"seed": seed, "checkouts": 2000, "awake": None, "runners": None, "rate": 2, "peak_rate": 50, "peak_s": 2}
+    options |= {"fault": None, "fault_every_s": 15}
     commits = everyday.plan(options | {"seconds": everyday.seconds_for_enough_commits(options)})
-    sites = Counter(FULL.site_of(member) for _, member, _ in commits)
+    sites = Counter(FULL.site_of(call.member) for call in commits)
     assert len(commits) >= 1000
     assert [sites[site] / len(commits) for site in FULL.sites] == pytest.approx([0.7, 0.2, 0.1], abs=0.05)
     assert everyday.runners(options) == list(range(1400))
+
+
+def test_peaks_come_at_random_times_and_carry_their_rate():
+    options = {"seed": 1, "checkouts": 10, "awake": None, "rate": 2, "peak_rate": 50, "peak_s": 2, "seconds": 6000}
+    options |= {"fault": None, "fault_every_s": 15}
+    gaps = [later - earlier for earlier, later in pairwise(sorted(everyday.peaks(options)))]
+    assert len(gaps) == 99 and min(gaps) < 10 and max(gaps) > 120
+    assert sum(call.in_peak_s is not None for call in everyday.plan(options)) == pytest.approx(100 * 2 * 50, rel=0.05)
 
 
 def test_the_awake_are_in_proportion_too():

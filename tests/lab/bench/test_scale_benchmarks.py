@@ -13,6 +13,7 @@ RUNS = [
     "reads --changes 600 --gets 100",
     "snapshot --changes 600 --writers 2 --gap-s 0.02 --seconds 1",
     "rewind --changes 600",
+    "scattered-import --changes 600",
     "behind --hours 2 --commits 20",
     "idle-follower --seconds 1 --only-awake",
     "ledger --jobs 3000",

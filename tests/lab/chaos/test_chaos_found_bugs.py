@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from bucketlog.errors import Corrupt, Error
+from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
@@ -13,15 +13,22 @@ from bucketlog_lab.simulation.world import World
 
 
 @pytest.mark.parametrize("call", ["read", "write"])
+@pytest.mark.parametrize("where", ["arrived garbled", "damaged in the bucket"])
 @virtual
-async def test_a_garbled_object_does_not_condemn_a_sound_local_copy(call):
+async def test_a_garbled_object_does_not_condemn_a_sound_local_copy(call, where):
     with World(tuning=Tuning(attachment_bytes=100)) as world:
         a = await world.start("a")
         await a.db.put("k", 1)
         b = await world.start("b", max_staleness=0, follow=False)
         await a.db.put("large", "x" * 1000)
-        world.bucket.inject("corrupt_body", "GET", "lineages/", client="b")
-        with pytest.raises(Corrupt if call == "read" else Error, match="damaged in the bucket"):
+        if where == "arrived garbled":
+            error = Unavailable
+            world.bucket.inject("corrupt_body", "GET", "lineages/", client="b")
+        else:
+            error = Corrupt if call == "read" else Error
+            [key] = [key for key in world.bucket.keys("lineages/") if "/attachments/" in key]
+            world.bucket.write(key, world.bucket.read(key)[:-1])
+        with pytest.raises(error, match=where):
             await (b.db.get("k") if call == "read" else b.db.put("j", 1))
         world.bucket.inject("outage", client="b")
         assert (await b.db.status(offline=True)).commit == 1

@@ -120,3 +120,16 @@ def test_a_wrong_read_a_wrong_ending_and_a_missing_audit_each_fail(gathered):
     run.lives[-1].endings[0].digest = "0"
     assert rules_broken(run) == {"wrong read", "wrong final state"}
     assert "did not finish" in rules_broken(load_runs([gathered / "1"])[0])
+
+
+def test_waits_for_saved_are_finite(gathered):
+    [run] = load_runs([gathered])
+    assert "inf" not in timeline(run, 14)[1].split()[5:7]
+
+
+def test_a_host_that_did_not_finish_fails_the_run_unless_it_was_destroyed(gathered):
+    [run] = load_runs([gathered])
+    for life in run.lives:
+        life.is_complete &= life.host != 2
+    assert "did not finish" in rules_broken(run)
+    assert judge(run, destroyed=[2]).report.ok

@@ -26,7 +26,7 @@ def runs(tmp_path_factory):
     with ThreadPoolExecutor(3) as pool:
         yield {
             name: pool.submit(chaos, name, "--out", tmp_path_factory.mktemp(name))
-            for name in ("pause", "mixed", "throttle", "herd")
+            for name in ("pause", "mixed", "throttle", "herd", "commands")
         }
 
 
@@ -37,6 +37,12 @@ def test_mixed(runs):
         assert counted(f"fault: {fault}", text), text
     assert counted("fault: cache deleted", text) and counted("fault: cache damaged", text), text
     assert "8 verified thoroughly, 0 needed repair" in text
+
+
+def test_commands(runs):
+    status, text = runs["commands"].result()
+    assert status == 0, text
+    assert counted("fault: none; handed off", text), text
 
 
 def test_throttle(runs):

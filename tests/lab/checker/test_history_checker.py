@@ -141,6 +141,10 @@ BAD = {
         "job spent",
         [*attempt(1, 1), Raised(at=2, generation=1, error="LeaseLost"), logged(2, jobs={"j": "failed"})],
     ),
+    "a job's call gives up in an outage": (
+        "failed by an outage",
+        [*attempt(1, 1), Raised(at=2, generation=1, error="Unavailable"), logged(2, jobs={"j": "failed"})],
+    ),
     "a cancelled job writes": (
         "write after cancel",
         [*attempt(1, 1), logged(2, jobs={"j": "cancelled"}), *job_write(3, 2)],
@@ -294,6 +298,14 @@ GOOD = {
         logged(99, at=5, recovered_from=1),
         get("a", (1, 1), 99, 6),
         get("a", (2, 2), 2, 7, checkout="cut off"),
+    ],
+    "a transaction runs again, since the bucket lost its first try": [
+        Sent(at=1, id="x", put={"a": 1}),
+        logged(1, "x", at=2, put={"a": 1}),
+        BucketLost(at=3, keeps=0),
+        logged(99, at=4, recovered_from=0),
+        *saved("x", 100, 5, put={"b": 1}),
+        logged(100, "x", put={"b": 1}),
     ],
     "a frozen holder believes in its lease": [
         *TWO_GRANTS,

@@ -1,6 +1,7 @@
 """Bugs to plant in the product, one at a time. Each wraps one function, and names the rules that it should break."""
 
 import asyncio
+import base64
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,8 +17,10 @@ from bucketlog.copies import backup, move
 from bucketlog.copies.backup import Copier
 from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
+from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
-from bucketlog.jobs import holds, keys, ledger
+from bucketlog.job_clock import Winding
+from bucketlog.jobs import cron, holds, keys, ledger
 from bucketlog.jobs import manage as management
 from bucketlog.jobs import submit as submissions
 from bucketlog.jobs.attempt import LiveAttempt
@@ -35,29 +38,39 @@ from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
+from bucketlog.local.folder import UnappliedRounds
 from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
 from bucketlog.protocol import names
+from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Forejudgement
-from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head, HeadBytes, HeadHeader, Tail
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import Post, window_of
-from bucketlog.protocol.write_state import Stage
+from bucketlog.protocol.proposals import window_of
+from bucketlog.protocol.sealed_names import Seal, _nonce
+from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica import residence
 from bucketlog.replica.bulletin import Bulletin
-from bucketlog.replica.replica import Replica
+from bucketlog.replica.log import Log
+from bucketlog.replica.reader import HeadRequests
+from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.resets import recovery
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.standing import examine
 from bucketlog.writer import doubts
-from bucketlog.writer.bell import Bell
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeCommit
+from bucketlog.writer.listener import Listener
+from bucketlog.writer.mailbox import Letter
 from bucketlog.writer.pending import PendingWrites, Write
-from bucketlog.writer.poster import Poster
-from bucketlog.writer.swaps import Swaps
+from bucketlog.writer.read_ahead import ReadAhead
+from bucketlog.writer.round_builder import RoundBuilder
+from bucketlog.writer.rounds import Rounds
 from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import RELOCATE, STRICT_THEMES
+from bucketlog_lab.simulation.scenario import simulate
 
 
 @dataclass
@@ -67,6 +80,10 @@ class Plant:
     bug: Callable  # takes the real function, then its arguments
     breaks: set[str]
     needs: set[str]  # the search uses only these activities and faults, which makes it some ten times shorter
+    settings: dict  # and these parts of the plan, so that at least one seed in six catches it
+
+    def broken_rules(self, seed):
+        return {violation.rule for violation in simulate(seed, only=self.needs, **self.settings).violations}
 
     def planted(self):
         real = getattr(self.owner, self.function)
@@ -76,14 +93,16 @@ class Plant:
 PLANTS: dict[str, Plant] = {}
 
 
-def plant(owner, function, *, breaks, needs=()):
+def plant(owner, function, *, breaks, needs=(), **settings):
     def register(bug):
-        PLANTS[bug.__name__] = Plant(owner, function, bug, set(breaks), set(needs))
+        PLANTS[bug.__name__] = Plant(owner, function, bug, set(breaks), set(needs), settings)
 
     return register
 
 
 # Leases
+
+OUSTING = {"needs": ["hold lock", "hold lock long", "oust a holder"], "fault_gap_s": 1, "fault_phase_s": 35}
 
 
 @plant(Heartbeat, "read", breaks=["two holders"], needs=["hold lock", "unreadable heartbeats"])
@@ -98,17 +117,19 @@ async def a_404_is_read_as_a_free_lease(read, *args):
     return Revoked() if isinstance(found, Unknown) and found.hint is Hint.MISSING else found
 
 
-@plant(
-    Judge,
-    "refusal",
-    breaks=["write after its grant closed"],
-    needs=["burst", "hold lock", "stall a holder", "echoed posts"],
-)
+@plant(Judge, "refusal", breaks=["write after its grant closed"], **OUSTING)
 def there_is_no_fence(refusal, judge, request):
     return refusal(judge, replace(request, fences=[]))
 
 
-@plant(LeaseDeadline, "note_renewal", breaks=["two holders"], needs=["hold lock", "slow heartbeat then cut off"])
+@plant(
+    LeaseDeadline,
+    "note_renewal",
+    breaks=["two holders"],
+    needs=["hold lock long", "slow heartbeat then cut off"],
+    latency_s=0.004,
+    max_ttl_s=8,
+)
 def the_deadline_counts_from_the_reply(note_renewal, deadline, sent_at):
     note_renewal(deadline, deadline._env.moment())
 
@@ -118,17 +139,17 @@ def expiry_counts_from_the_grant_not_the_last_renewal(time_left_s, observations,
     return grant.granted_at + grant.ttl_s - observations._checkout.env.wall_time()
 
 
-@plant(Environment, "age_s", breaks=["two holders", "stale read"], needs=["hold lock", "put", "get", "freeze"])
+@plant(Environment, "age_s", breaks=["two holders", "stale read"], **OUSTING)
 def time_asleep_is_not_counted(age_s, env, moment):
     return env.now() - moment.uptime
 
 
-@plant(fences, "_entered_blocks", breaks=["write after its grant closed"], needs=["hold lock", "pause"])
+@plant(fences, "_entered_blocks", breaks=["write after its grant closed"], **OUSTING)
 def a_write_from_a_pool_is_not_fenced(entered_blocks, checkout):
     return entered_blocks(checkout) or [SimpleNamespace(fence=None)]
 
 
-@plant(fences, "_scope", breaks=["write after its grant closed"], needs=["hold lock", "pause"])
+@plant(fences, "_scope", breaks=["write after its grant closed"], **OUSTING)
 def a_write_through_another_handle_is_not_fenced(scope, checkout):
     return checkout
 
@@ -136,29 +157,67 @@ def a_write_through_another_handle_is_not_fenced(scope, checkout):
 # Jobs
 
 NEEDLESS = ["needless start", "job spent"]
+LONG_JOBS = ["work", "submit long job"]
+QUICK_TAKEOVERS = {"fault_gap_s": 1, "first_reprieve_s": 0}
 
 
-@plant(Custody, "regain", breaks=NEEDLESS, needs=STRICT_THEMES["outages"])
+@plant(
+    Custody,
+    "regain",
+    breaks=NEEDLESS,
+    needs=[*LONG_JOBS, "whole outage"],
+    processes=[1, 1],
+    fault_phase_s=20,
+    latency_s=0.05,
+)
 async def an_outage_ends_the_attempt(regain, custody):
     return False
 
 
-@plant(Reprieve, "left_s", breaks=NEEDLESS, needs=STRICT_THEMES["outages"])
+@plant(Winding, "proven_s", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
+def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, winding, since, now):
+    return now - since
+
+
+@plant(
+    Reprieve,
+    "left_s",
+    breaks=NEEDLESS,
+    needs=["work", "submit", "whole outage"],
+    processes=[1] * 6,
+    fault_gap_s=5,
+    fault_phase_s=35,
+    latency_s=0.004,
+)
 def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
     return 0.0
 
 
-@plant(Holdings, "_check_head", breaks=NEEDLESS, needs=STRICT_THEMES["slow links"])
+@plant(
+    Holdings,
+    "_check_head",
+    breaks=NEEDLESS,
+    needs=["slow downloads"],
+    activities={"work": 2, "submit long job": 1, "import": 3},
+    processes=[1] * 4,
+    neighbours=0,
+    fault_phase_s=35,
+    max_ttl_s=4,
+    import_commit_bytes=200,
+    **QUICK_TAKEOVERS,
+)
 async def a_lease_waits_for_the_restore(check_head, holdings):
     pass
 
 
-@plant(Custody, "is_mine", breaks=["write after its grant closed"], needs=["work", "submit", "pause", "cut off"])
+@plant(
+    Custody, "is_mine", breaks=["write after its grant closed"], needs=[*LONG_JOBS, "oust a holder"], **QUICK_TAKEOVERS
+)
 def a_runner_takes_back_a_job_that_another_has_started(is_mine, custody, attempt):
     return True
 
 
-@plant(Executor, "_call", breaks=["ran beside itself"], needs=["restart own job"])
+@plant(Executor, "_call", breaks=["ran beside itself"], needs=["restart own job"], processes=[1], fault_phase_s=60)
 async def a_callable_that_will_not_stop_is_forgotten(call, executor, function, job, tenure, stop, ending):
     try:
         await call(executor, function, job, tenure, stop, ending)
@@ -188,12 +247,24 @@ def a_rewind_leaves_the_jobs(note, jobs, undone):
 # Pipelines
 
 _PIPELINES = ["work on pipelines", "submit pipeline"]
+_LOSING = {"needs": ["work on pipelines", "await a long job", "oust a holder"], **QUICK_TAKEOVERS}
 
 
-@plant(HoldsEdit, "_count_down", breaks=["started before its dependencies"], needs=_PIPELINES)
-def the_first_dependency_to_end_releases_the_job(count_down, edit, id):
-    edit._changes[keys.unmet_key(id)] = None
-    edit._release(id)
+@plant(HoldsEdit, "_awaited", breaks=["started before its dependencies"], needs=_PIPELINES)
+def a_job_waits_only_for_its_first_dependency(awaited, edit, job):
+    return awaited(edit, replace(job, after=job.after[:1]))
+
+
+@plant(
+    HoldsEdit, "_awaited", breaks=["started before its dependencies"], needs=["work on pipelines", "retry a dependency"]
+)
+def a_dependency_that_has_ended_once_stays_met(awaited, edit, job):
+    return ([], None) if job.ready_at and job.when == "ended" else awaited(edit, job)
+
+
+@plant(HoldsEdit, "_rely_on", breaks=["came back from lost"], **_LOSING)
+def a_lost_job_goes_on_after_others_have_acted_on_its_loss(rely_on, edit, id, job):
+    pass
 
 
 @plant(HoldsEdit, "request", breaks=["did not finish"], needs=_PIPELINES)
@@ -201,7 +272,7 @@ def dependencies_that_end_together_each_leave_it_to_the_other(request, edit, **o
     return replace(request(edit, **options), at_least=[])
 
 
-@plant(HoldsEdit, "request", breaks=["over its limit"], needs=_PIPELINES)
+@plant(HoldsEdit, "request", breaks=["over its limit"], needs=["work on pipelines", "race for a permit"])
 def a_permit_is_given_by_a_count_that_was_read_earlier(request, edit, **options):
     return replace(request(edit, **options), at_most=[])
 
@@ -227,7 +298,7 @@ def a_failure_cancels_even_those_that_wait_for_any_end(objection, id, job, when)
 
 
 @plant(HoldBoard, "settle", breaks=["did not finish"], needs=[*_PIPELINES, "steer jobs"])
-def nobody_follows_up_a_job_that_the_first_release_ended(settle, board, read, now):
+def nobody_follows_up_a_job_that_a_rewind_or_a_takeover_ended(settle, board, read, now):
     settle(board, read, now)
     board.ended.clear()
 
@@ -238,10 +309,13 @@ def a_claim_trusts_that_its_queue_is_still_open(claim, attempt, *after):
     return claim(attempt, *after)
 
 
-@plant(holds, "leave_to_run", breaks=["over its limit"], needs=[*_PIPELINES, "stall a holder", "pause"])
-def a_lost_job_goes_on_without_its_permit(leave_to_run, state, id, name):
-    expect = leave_to_run(state, id, name)
-    return [] if expect is None and ledger.load(state, id).stored.state == "lost" else expect
+@plant(Custody, "_own_job", breaks=["over its limit"], **_LOSING)
+def a_lost_job_goes_on_without_its_permit(own_job, custody, view):
+    """Two guards must fail: taking the permit back writes the job off, and resuming asks for the permit."""
+    if (entry := ledger.load(view, custody.id)) and entry.stored.state == "lost" and entry.stored.name == "shard":
+        entry = replace(entry, stored=replace(entry.stored, is_written_off=False))
+    with mock.patch.object(ledger, "load", lambda *_: entry), mock.patch.object(HoldsEdit, "_has_turn", lambda *_: 1):
+        return own_job(custody, view)
 
 
 @plant(Masker, "feed", breaks=["secret shared"], needs=_PIPELINES)
@@ -257,17 +331,35 @@ def one_date_is_believed(agree, one_s, other_s):
     return True
 
 
-@plant(submissions, "redate", breaks=["started too soon"], needs=STRICT_THEMES["delays"])
+@plant(submissions, "redate", breaks=["started too soon"], needs=[*STRICT_THEMES["delays"], "crash"], fault_gap_s=1)
 async def a_delay_counts_from_the_submitters_date(redate, checkout, jobs):
     return False
 
 
-@plant(Scheduler, "_due_request", breaks=["slot run twice"], needs=["keep schedule"])
+@plant(Scheduler, "_due_request", breaks=["schedule never applied"], needs=["keep schedule"])
 def each_runner_follows_its_own_file(due_request, scheduler, view):
     for each in scheduler._followed:
         if each.entry.record:
             each.entry = replace(each.entry, record=replace(each.entry.record, terms=each.own))
     return due_request(scheduler, view)
+
+
+@plant(Scheduler, "_due_request", breaks=["slot run twice"], needs=["keep schedule"])
+def a_slot_runs_under_each_spelling_of_its_id(due_request, scheduler, view):
+    request = due_request(scheduler, view)
+    with mock.patch.object(cron, "slot_id", lambda *args, real=cron.slot_id: real(*args).replace("Z", "+00:00")):
+        return ledger.joined(request, due_request(scheduler, view))
+
+
+@plant(
+    Scheduler,
+    "_due_request",
+    breaks=["slot run twice"],
+    needs=["keep schedule", "hang on the minute"],
+    fault_phase_s=250,
+)
+def two_runners_that_race_for_a_slot_both_submit_it(due_request, scheduler, view):
+    return replace(due_request(scheduler, view), expect=[])
 
 
 # Reads
@@ -284,6 +376,7 @@ async def a_failed_poll_is_taken_for_a_304(get, client, key, **options):
     "read",
     breaks=["wrong read", "stale read", "went backwards"],
     needs=["put", "get", "crash between disk writes", "empty disk"],
+    fault_gap_s=1,
 )
 async def a_failed_restore_is_read_as_an_empty_store(read, checkout, reader, max_staleness_s):
     try:
@@ -292,7 +385,7 @@ async def a_failed_restore_is_read_as_an_empty_store(read, checkout, reader, max
         return reader(empty_view(checkout))
 
 
-@plant(Checkout, "sync", breaks=["stale read"], needs=["put", "get", "cut off"])
+@plant(Checkout, "sync", breaks=["stale read"], needs=["put", "get", "cut off"], timeouts_s=[2], fault_gap_s=1)
 async def a_failed_catch_up_answers_from_the_local_copy(sync, checkout):
     try:
         return await sync(checkout)
@@ -307,20 +400,86 @@ def empty_view(checkout):
 # A machine's cache
 
 
-@plant(Bulletin, "news", breaks=["stale read"], needs=["put", "get", "scan", "cut off"])
+@plant(
+    Bulletin,
+    "news",
+    breaks=["stale read"],
+    needs=["put", "get", "slow polls"],
+    processes=[1] * 4,
+    neighbours=2,
+    stalenesses_s=[0.5],
+    fault_gap_s=1,
+)
 def news_is_dated_when_it_is_read(news, bulletin):
     found, env = news(bulletin), bulletin._env
     return found and replace(found, sent_at=env.now(), sent_wall=env.wall_time())
 
 
-@plant(Replica, "sync", breaks=["stale read"], needs=["put", "get"])
-async def news_from_before_a_read_makes_it_current(sync, replica, *, whole=False):
-    await replica.take_news()
-    if whole or replica.is_damaged or not (replica.bulletin and replica.header and replica.bulletin.news()):
-        await sync(replica, whole=whole)
+@plant(Log, "sync", breaks=["stale read"], needs=["put", "get"])
+async def news_from_before_a_read_makes_it_current(sync, log):
+    await (replica := log.replica).take_news()
+    if replica.is_damaged or not (replica.bulletin and replica.known.header and replica.bulletin.news()):
+        await sync(log)
 
 
-@plant(SharedRuns, "_once", breaks=["wrong read", "groundless error"], needs=["put many", "scan"])
+@plant(BucketClient, "get", breaks=["stale read"], needs=["put", "sync", "put many"])
+async def an_offset_past_the_end_is_taken_for_no_news(get, client, key, **options):
+    reply = await get(client, key, **options)
+    return NotModified() if isinstance(reply, Unknown) and reply.status == 416 and options["unless_etag"] else reply
+
+
+@plant(Tail, "after", breaks=["stale read"], needs=["put", "sync", "put many"])
+def a_trailer_is_believed_without_the_rounds_before_it(after, tail, held):
+    return after(tail, held) or (HeadHeader(held, *tail._fields), [])
+
+
+SLOW_POLLS = {"needs": ["put", "get", "slow polls"], "inline_min_bytes": 0, "processes": [1] * 8, "neighbours": 0}
+SLOW_POLLS |= {"operations": 300, "fault_gap_s": 1, "fault_phase_s": 35}
+
+
+@plant(Checkout, "fresh_view", breaks=["stale read"], **SLOW_POLLS)
+def the_poll_under_way_serves_a_read_however_old_it_is(fresh_view, checkout, max_staleness_s):
+    has_waited = max_staleness_s and max_staleness_s != round(max_staleness_s, 1)
+    return fresh_view(checkout, None if has_waited else max_staleness_s)
+
+
+@plant(HeadRequests, "get", breaks=["stale read"], **SLOW_POLLS)
+async def a_glance_is_taken_for_no_news(get, requests, etag, start=0, length=None):
+    sent, reply = await get(requests, etag, start, length)
+    return sent, NotModified() if length and etag else reply
+
+
+@plant(
+    SharedObjects,
+    "read_range",
+    breaks=["groundless error"],
+    needs=["put", "cut off"],
+    seal_bytes=2000,
+    inline_min_bytes=0,
+    inline_recent_s=0.0,
+)
+async def a_range_of_a_segment_is_believed_wherever_it_ends(read_range, objects, key, span, decode):
+    frames = await read_range(objects, key, span, decode)
+    return frames[:-1] or frames
+
+
+@plant(Frame, "_ids", breaks=["applied twice", "refused write applied"], needs=["burst", "add"])
+def split_ids_all_get_the_same_first_half(ids, frame, numbers):
+    return [ids(frame, [0])[0][:8] + id[8:] for id in ids(frame, numbers)]
+
+
+@plant(
+    SharedRuns,
+    "_once",
+    breaks=["wrong read", "groundless error"],
+    needs=["put", "scan", "empty disk"],
+    processes=[1] * 4,
+    neighbours=4,
+    operations=300,
+    fault_gap_s=1,
+    tail_changes=20,
+    snapshot_least_bytes=4000,
+)
 def a_shared_run_is_named_by_its_end_alone(once, runs, table_set, name, build):
     return once(runs, table_set, name.split()[-1], build)
 
@@ -379,34 +538,57 @@ def absence_is_not_checked(refusal, judge, request):
 async def outcome_takes_undecided_for_refused(outcome, checkout, id):
     window, at = window_of(id), (await checkout.head()).position
     with suppress(HistoryGone):
-        return await checkout._replica.find_decision(id, window.start - 1, min(at.round, window[-1]))
+        return await checkout._log.find_decision(id, window.start - 1, min(at.round, window[-1]))
 
 
 # The bell, turns, and judging ahead
 
+# So that a combiner seldom holds the round that decided an echo
+SHORT_MEMORIES = {
+    "inline_max_bytes": 0,
+    "inline_recent_s": 0,
+    "seal_bytes": 1,
+    "kept_rounds": 1,
+    "standing_s": 0.5,
+    "inline_min_bytes": 0,
+}
 
-@plant(Bell, "listen", breaks=["applied twice"], needs=["burst", "echoed rings"])
-async def a_ring_is_taken_for_news(listen, bell):
+
+@plant(
+    Listener,
+    "_decode",
+    breaks=["applied twice"],
+    needs=["burst", "echoed rings"],
+    processes=[1] * 4,
+    fault_gap_s=1,
+    ringing_crowd=40,
+    window_rounds=512,
+    **SHORT_MEMORIES,
+)
+def a_ring_is_taken_for_news(decode, listener, reply):
     """It is vouched for up to the newest round, as if its writer had only just sent it."""
-    if isinstance(ring := await listen(bell), Post):
-        at = HeadBytes(bell._client.bucket._bucket.read(names.HEAD)).header.position
-        for proposal in ring.all_proposals():
-            proposal.seen_round, proposal.seen_chain = at.round, at.chain
+    if (ring := decode(listener, reply)) and ring.key:
+        at = HeadBytes(listener._client.bucket._bucket.read(names.HEAD)).header.position
+        for entry in ring.entries:
+            entry.seen_round, entry.seen_chain = at.round, at.chain
     return ring
 
 
-@plant(Poster, "post", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
-async def a_post_that_was_never_sent_is_forgotten_though_it_rang(post, poster, writes, *args):
-    if not (is_stored := await post(poster, writes, *args)):
-        for write in writes:
-            if write.stage is Stage.IN_DOUBT:
-                write.stage, write.id = Stage.UNSENT, b""
-    return is_stored
+@plant(Letter, "_put", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
+async def a_post_that_was_never_sent_is_forgotten_though_it_rang(put, letter, key, *args):
+    reply = await put(letter, key, *args)
+    return Unknown(Hint.UNSENT, "") if key == names.BELL else reply
 
 
-@plant(Swaps, "swap", breaks=["saved write lost", "one order"], needs=["burst", "put many", "stall a turn"])
-async def a_turn_is_trusted_to_keep_others_out(swap, swaps, head, etag, *args):
-    return await swap(swaps, head, WHATEVER if head.combining.turn_ms else etag, *args)
+@plant(WriteState, "note_sent", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
+def an_unsent_request_takes_back_the_others_too(note_sent, write, through):
+    note_sent(write, through)
+    return lambda: (write._exposures.clear(), write._note_if_dead())
+
+
+@plant(Rounds, "make", breaks=["saved write lost", "one order"], needs=["burst", "put many", "stall a turn"])
+async def a_turn_is_trusted_to_keep_others_out(make, rounds, head, etag, *args):
+    return await make(rounds, head, WHATEVER if head.combining.guest else etag, *args)
 
 
 @plant(Forejudgement, "note_changes", breaks=["wrong sum", "bound ignored"], needs=["burst", "transfer"])
@@ -421,7 +603,8 @@ async def a_prefix_is_counted_as_it_was_when_prepared(carry, large, changes):
 
 @plant(Judge, "_keys_under", breaks=["wrong changes", "wrong count"], needs=["burst", "delete prefix"])
 def a_prefix_spares_what_its_own_round_wrote(keys_under, judge, prefixes):
-    return (key for key in keys_under(judge, prefixes) if key not in judge._written)
+    with mock.patch.object(Judge, "_written_keys", lambda *_: ()):
+        return list(keys_under(judge, prefixes))
 
 
 @plant(Judge, "_value", breaks=["bound ignored", "wrong sum", "wrong changes"], needs=["burst", "transfer", "patch"])
@@ -434,10 +617,62 @@ def an_upper_bound_is_ignored(commit, judge, draft, proposal, request, attached)
     commit(judge, draft, proposal, replace(request, at_most=[]), attached)
 
 
+# Crowds
+
+
+@plant(Seal, "open", breaks=["invented write", "applied twice"], needs=["burst", "garbled names"])
+def a_sealed_name_is_believed_without_its_tag(open, seal, name):
+    with suppress(ValueError):
+        stem, text = name[: names.POST_STEM], name[names.POST_STEM + 1 :].replace("/", "")
+        sealed = base64.urlsafe_b64decode(text + "==")[:-16]
+        return seal._cipher.encrypt(_nonce(stem), sealed, None)[:-16]  # the cipher is its own inverse
+
+
+@plant(UnappliedRounds, "add", breaks=["went backwards"], needs=["burst", "get", "full link"])
+def reads_do_not_wait_for_an_answered_write(add, unapplied, round):
+    pass
+
+
+@plant(Answer, "decision", breaks=["saved write lost"], needs=["burst", "full link"])
+def an_answer_gives_each_write_its_first_commit(decision, answer, ruling):
+    return decision(answer, replace(ruling, commit=answer.rulings[0].commit))
+
+
+@plant(ReadAhead, "advance", breaks=["precondition ignored", "wrong sum"], needs=["burst"])
+def kept_records_miss_the_combiners_own_rounds(advance, ahead, chain, written):
+    advance(ahead, chain, {})
+
+
+@plant(
+    RoundBuilder,
+    "_records",
+    breaks=["precondition ignored", "wrong sum"],
+    needs=["burst", "doubtful writes"],
+    ringing_crowd=2,
+)
+def kept_records_take_in_a_swap_that_failed(records, builder, view, head):
+    if builder._ahead and builder._built:
+        builder._ahead.advance(view.position.chain, builder._built[2])
+    return records(builder, view, head)
+
+
 # Upkeep
 
 
-@plant(names, "named_from", breaks=["live object deleted"], needs=["collect", "put many", "pause"])
+@plant(
+    names,
+    "named_from",
+    breaks=["live object deleted"],
+    needs=["collect", "put many", "pause"],
+    processes=[1] * 4,
+    operations=300,
+    fault_gap_s=1,
+    fault_phase_s=35,
+    latency_s=0.05,
+    attachment_bytes=100,
+    collect_grace_s=0,
+    collect_least_bytes=0,
+)
 def collection_has_no_floor(named_from, key, floor):
     return True
 
@@ -451,6 +686,11 @@ def an_import_drops_the_writes_made_during_it(carry, replacement, changes):
 # History
 
 
+@plant(LaterWrites, "spares", breaks=["wrong changes"], needs=["revert", "put", "put many", "delete prefix"])
+def a_revert_goes_by_values(spares, *args):
+    return True
+
+
 @plant(Revert, "_plan_at", breaks=["wrong changes"], needs=["burst", "revert"])
 def a_revert_expects_only_its_first_key(plan_at, *args):
     plan = plan_at(*args)
@@ -461,6 +701,7 @@ def a_revert_expects_only_its_first_key(plan_at, *args):
 # Backups and moves
 
 MOVING = [RELOCATE, "put", "put many", "snapshot", "collect"]
+MANY_MOVES = {"errands": 100, "fault_phase_s": 35, "latency_s": 0.02, "distances_s": [0] * 6}
 
 
 @plant(Copier, "_copy_attachments", breaks=["live object deleted"], needs=MOVING)
@@ -473,26 +714,68 @@ async def a_backup_is_pruned_by_age_alone(garbage_test, client, head, history_s)
     return lambda key: not names.named_from(key, head.index.floor)
 
 
-@plant(move, "replace_head", breaks=["move lost a round"], needs=[*MOVING, "burst"])
+@plant(move, "replace_head", breaks=["move lost a round"], needs=[*MOVING, "burst"], latency_s=0.05, operations=300)
 async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, body):
     return await replace_head(client, (await examine(client)).replaces, body)
 
 
-@plant(move, "replace_head", breaks=["two live stores"], needs=[*MOVING, "burst"])
+@plant(move, "replace_head", breaks=["two live stores"], needs=[*MOVING, "burst"], latency_s=0.05, operations=300)
 async def a_move_opens_without_proof_that_it_closed(replace_head, *args):
     return await replace_head(*args) or True
 
 
 @plant(move, "replace", breaks=["live object deleted"], needs=MOVING)
-def a_move_leaves_the_floor_where_it_was(replace, index, floor):
-    return index
+def a_move_leaves_the_floor_where_it_was(replace, index, home, floor):
+    return replace(index, home=home)
 
 
-@plant(move._Mover, "_hand_over", breaks=["two holders"], needs=[RELOCATE, "hold lock"])
+@plant(move._Mover, "_hand_over", breaks=["two holders"], needs=[RELOCATE, "hold lock"], **MANY_MOVES)
 def a_move_forgets_the_heartbeats(hand_over, mover, last, heartbeats):
     return hand_over(mover, last, [])
 
 
-@plant(residence, "home_of", breaks=["two live stores"], needs=MOVING)
-def a_copy_takes_writes(home_of, index):
-    return None
+SHARING = [RELOCATE, "work on pipelines", "submit failing job"]
+
+
+@plant(move._Mover, "_copy_last_outputs", breaks=["output lost"], needs=SHARING)
+async def a_move_leaves_the_last_output_behind(copy_last_outputs, mover):
+    pass
+
+
+@plant(recovery._Recovery, "_take_outputs", breaks=["output lost"], needs=SHARING, processes=[1, 1], **MANY_MOVES)
+async def a_recovery_leaves_the_output_behind(take_outputs, recovery):
+    pass
+
+
+@plant(recovery._Recovery, "_take", breaks=["saved write lost"], needs=MOVING, **MANY_MOVES)
+async def a_recovery_takes_only_what_the_new_place_holds(take, recovery, places):
+    await take(recovery, places[-1:])
+
+
+@plant(recovery, "remembered_home", breaks=["two live stores"], needs=MOVING)
+def a_copy_that_lost_its_head_passes_for_the_store(remembered_home, checkout):
+    return replace(remembered_home(checkout), url=checkout.bucket.url, is_backup=False)
+
+
+@plant(names, "round_of", breaks=["foreign object deleted"], needs=MOVING)
+def a_key_need_only_begin_as_ours_do(round_of, key):
+    return round_of(key.partition(".")[0])
+
+
+@plant(residence, "is_at", breaks=["two live stores"], needs=MOVING)
+async def a_copy_takes_writes(is_at, client, home):
+    return True
+
+
+@plant(
+    Head,
+    "then",
+    breaks=["did not finish", "saved write lost", "unexpected exception"],
+    needs=["burst", "crash"],
+    standing_s=0.5,
+    seal_bytes=2000,
+)
+def a_combiner_that_resigns_drops_unsealed_rounds_too(then, head, frame, index, combining, tuning):
+    following = then(head, frame, index, combining, tuning)
+    has_ended = head.combining.combiner and not combining.combiner
+    return replace(following, frames=[frame]) if has_ended else following

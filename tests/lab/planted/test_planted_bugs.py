@@ -3,9 +3,7 @@
 import pytest
 from lab.planted.plants import PLANTS
 
-from bucketlog_lab.simulation.scenario import simulate
-
-MOST_SEEDS = 300
+MOST_SEEDS = 100  # any change of timing reshuffles them, so aim each plant until one seed in six or more catches it
 
 
 @pytest.mark.parametrize("name", PLANTS)
@@ -13,9 +11,9 @@ def test_the_simulation_catches(name):
     plant = PLANTS[name]
     for seed in range(MOST_SEEDS):
         with plant.planted():
-            broken = {violation.rule for violation in simulate(seed, only=plant.needs).violations}
+            broken = plant.broken_rules(seed)
         if broken & plant.breaks:
             print(f"{name}: seed {seed}, broke {sorted(broken)}")
-            assert simulate(seed, only=plant.needs).violations == []
+            assert plant.broken_rules(seed) == set(), f"seed {seed}"
             return
     pytest.fail(f"{MOST_SEEDS} seeds did not catch it")

@@ -3,8 +3,7 @@
 import asyncio
 import gc
 import io
-import sqlite3
-from contextlib import aclosing, closing
+from contextlib import aclosing
 from unittest import mock
 
 import pytest
@@ -12,9 +11,10 @@ from msgspec.structs import replace
 
 from bucketlog import write_ids
 from bucketlog.checkout import Checkout
+from bucketlog.checkout.turns import Turn
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.state_db import StateDb
+from bucketlog.local.state_file import Change, StateFile
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.resets import rewind
 from bucketlog.snapshots.folding import current
@@ -122,6 +122,14 @@ async def test_a_timed_out_read_has_ended_when_its_caller_hears_of_it():
                 await a.db._checkout.while_progressing(anext(items))
 
 
+def seal_with_no_draft(node):
+    """Damage that only a write meets."""
+    path = node.machine.path / ".bucketlog/state/log"
+    contents = StateFile(path, node.env).contents()
+    with path.open("ab") as file:
+        file.write(contents.entry(Change(contents.state, next_mark=b"the next")))
+
+
 @virtual
 async def test_a_join_resumes_over_a_damaged_database_that_never_held_a_position():
     with World() as world:
@@ -132,8 +140,7 @@ async def test_a_join_resumes_over_a_damaged_database_that_never_held_a_position
         with pytest.raises(Unavailable):
             await b.join(timeout=1)
         world.bucket.heal()
-        database = b.machine.path / ".bucketlog/state/state.db"
-        database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
+        seal_with_no_draft(b)
         await b.join()
         assert (await (await b.open()).get("k")).value == 1
 
@@ -262,25 +269,6 @@ async def test_a_read_that_fails_just_as_it_is_cancelled_leaves_no_stray_error()
         assert running_loop().errors == []
 
 
-async def leave_b_behind_with_a_damaged_trigger(world):
-    a, b = await world.start("a"), await world.start("b", follow=False)
-    await b.db.close()
-    await a.db.put("k", 1)
-    database = b.machine.path / ".bucketlog/state/state.db"
-    with closing(sqlite3.connect(database)) as connection:
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    database.write_bytes(database.read_bytes().replace(b"NEW.last_round", b"NEW.last_bound"))
-
-
-@virtual
-async def test_a_repair_replaces_a_database_whose_damage_only_a_write_meets():
-    with World() as world:
-        await leave_b_behind_with_a_damaged_trigger(world)
-        with mock.patch.object(StateDb, "_is_damaged", return_value=False):  # as when SQLite's own check passes
-            b = await world.start("b", follow=False, max_staleness=0)
-            assert (await b.db.get("k")).value == 1
-
-
 @virtual
 async def test_an_import_that_is_cancelled_as_it_tidies_up_names_its_saved_write():
     with World() as world:
@@ -316,9 +304,23 @@ async def test_a_rewind_that_collection_overtakes_does_not_miss_the_jobs_that_it
 
 
 @virtual
+async def test_a_read_repairs_damage_that_only_a_write_meets():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b", follow=False)
+        await b.db.close()
+        await a.db.put("k", 1)
+        seal_with_no_draft(b)
+        b = await world.start("b", follow=False, max_staleness=0)
+        assert (await b.db.get("k")).value == 1
+
+
+@virtual
 async def test_damage_that_only_applying_a_round_meets_is_repaired():
     with World() as world:
-        await leave_b_behind_with_a_damaged_trigger(world)
+        a, b = await world.start("a"), await world.start("b", follow=False)
+        await b.db.close()
+        await a.db.put("k", 1)
+        seal_with_no_draft(b)
         b = await world.start("b")
         await b.db.sync()
         assert (await b.db.get("k")).value == 1
@@ -344,3 +346,22 @@ async def test_a_call_that_is_cancelled_after_its_commit_names_it(call):
             await (calling := a.spawn(work))
         outcomes = [await a.db.outcome(id) for id in write_ids(cancelled.value)]
         assert outcomes and outcomes[-1].saved and outcomes[-1].commit == before + 1
+
+
+@virtual
+async def test_a_disk_that_fills_as_a_transaction_queues_is_not_taken_for_an_outage():
+    with World() as world:
+        a, b, send = await world.start("a"), await world.start("b"), Turn.send
+
+        async def beaten(transaction):
+            transaction.put("k", transaction.get("k").version)
+            await b.run(b.db.put("k", "b"))
+
+        async def as_the_disk_fills(turn, *args):
+            world.bucket.inject("lost_reply", "PUT", "head", count=1)
+            a.machine.set_free_bytes(0)
+            await send(turn, *args)
+
+        with mock.patch.object(Turn, "send", as_the_disk_fills), pytest.raises(DiskError):
+            await a.run(a.db.transact(beaten))
+        assert (await b.run(b.db.get("k"))).value == "b"

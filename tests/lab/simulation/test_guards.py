@@ -4,6 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
+from listening import start_listening, waiting_at
 
 from bucketlog.errors import Corrupt, Diverged
 from bucketlog.leases.expiry import Observations, survey
@@ -12,12 +13,8 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo
-from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
-from bucketlog.tasks import Signal
 from bucketlog.tuning import Tuning
-from bucketlog.writer.bell import Bell
-from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.sealing import Sealer
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -46,16 +43,16 @@ async def test_a_combiner_that_wakes_late_drops_the_posts_that_have_expired(paus
     with World() as world:
         checkout = (await world.start("a", follow=False)).db._checkout
         at = await checkout.sync()
-        proposal = Proposal(new_id(at.round, 512, Random(0)), at.round, at.chain, "", Request())
+        proposal = Proposal(new_id(at.round, 512, Random(0)), at.round, at.chain, "", Request(), b"writer")
         post = Post(b"writer", world.bucket.time() + 5, [proposal])
         world.bucket.write(names.new_post(at.round, proposal.id, 1, Random(0)), post.encode(at))
         await asyncio.sleep(10 * paused_before_the_fetch)
-        inbox = Inbox(checkout.client, Bell(checkout.client, at.store_id), at.store_id, RecentRounds(at), Signal())
+        listener = start_listening(checkout, at)
         await asyncio.sleep(1)
-        assert inbox.nearest_waiting_writer() == (None if paused_before_the_fetch else post)
-        assert inbox.proposals() == ([] if paused_before_the_fetch else [proposal])
+        assert listener.room.is_empty == paused_before_the_fetch
+        assert waiting_at(listener, world.bucket.time()) == ([] if paused_before_the_fetch else [proposal])
         await asyncio.sleep(10)
-        assert inbox.proposals() == []
+        assert waiting_at(listener, world.bucket.time()) == []
 
 
 @pytest.mark.parametrize("is_same_log", [True, False])
@@ -84,7 +81,7 @@ async def test_an_old_copy_takes_no_heartbeat_for_dead():
     with World() as world:
         checkout = (await world.start("a", follow=False)).db._checkout
         await checkout.sync()
-        world.bucket.write(heartbeat := f"{names.HEARTBEATS}{0:015d}-token", b"")
+        world.bucket.write(heartbeat := f"{names.HEARTBEATS}{0:015d}-{0:016x}", b"")
         await asyncio.sleep(checkout.env.tuning.max_ttl_s + 1)
         assert (await survey(checkout, Observations(checkout))).dead == []
         await checkout.sync()

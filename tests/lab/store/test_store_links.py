@@ -89,6 +89,7 @@ def test_a_request_takes_effect_halfway_through_its_round_trip(
     async def main():
         request = Request("GET", b"", {}, b"", now(), size, is_new, client=client)
         peer, meter = SimpleNamespace(send=note, head_of=lambda _: b""), SimpleNamespace(count=lambda *_: None)
+        peer.opened_at = request.arrived_at
         await exchange.Exchange(request, peer, None, workers[0], meter).run()
         return [moment - request.arrived_at for moment in moments]
 

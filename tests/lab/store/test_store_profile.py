@@ -1,14 +1,17 @@
 """The `s3` profile and the counts."""
 
+import math
 import os
 import statistics
 import time
+from contextlib import closing
+from email.utils import parsedate_to_datetime
 from types import SimpleNamespace
 
 import pytest
-from signed_http import ask
+from signed_http import ask, begin, connect, finish, sign
 
-from bucketlog_lab.store import Fault, StoreError
+from bucketlog_lab.store import Fault, SiteLink, StoreError
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.server import tallies
 from bucketlog_lab.store.server.injector import Injector
@@ -67,6 +70,33 @@ def test_a_connection_carries_at_most_80_mb_a_second_each_way(store, url):
     assert min(uploaded - started, time.monotonic() - uploaded) > 0.3
 
 
+def test_the_harsh_profile_charges_a_connection_one_handshake_and_closes_it(store, url):
+    ask(store, "PUT", url)
+    store.set_profile("harsh")
+    store.set_links({"far": SiteLink(0.3, 1e6, is_real=True)})
+    with closing(connect(store)) as kept:
+        endings, times, sizes = [], [], []
+        for _ in range(100):
+            path, headers = sign(store, "GET", url, client="far.a")
+            began, before = time.monotonic(), store.stats()
+            kept.request("GET", path, headers=headers)
+            with kept.getresponse() as reply:
+                endings.append(reply.will_close)
+            times.append(time.monotonic() - began)
+            sizes.append((store.stats() - before).bytes_out())
+    assert endings == [False] * 99 + [True]
+    assert times[0] > 0.3 and sizes[0] - sizes[1] == 5000
+
+
+def test_a_conditional_write_conflicts_only_with_an_unanswered_one_to_its_key(store, url):
+    store.set_profile("harsh")
+    create = {"If-None-Match": "*"}
+    statuses = [finish(c).status for c in [begin(store, "PUT", url, headers=create) for _ in range(60)]]
+    assert statuses.count(200) == 1 and 409 in statuses and set(statuses) <= {200, 409, 412}
+    assert ask(store, "PUT", url, headers=create).status == 412
+    assert {finish(c).status for c in [begin(store, "PUT", f"{url}/{n}", headers=create) for n in range(30)]} == {200}
+
+
 def test_an_unknown_profile_is_refused(store):
     with pytest.raises(StoreError, match="choose from s3"):
         store.set_profile("s4")
@@ -102,5 +132,14 @@ def test_requests_and_bytes_are_counted_and_priced(store, url):
     assert stats.dollars() == pytest.approx((5 + 5 + 2 * 0.4) / 1e6)
     assert (stats - before).requests("PUT", 200) == 0
     assert store.stats("reader").by_kind() == {"GET": 2}
+    assert store.requests_by_client() == {"writer": 1, "reader": 2, "test": 3}
     store.reset_stats()
     assert store.stats().requests() == 0
+
+
+@pytest.mark.parametrize(("profile", "rounded"), [("s3", math.ceil), (None, math.floor)])
+def test_dates_are_rounded_up_only_under_a_profile(store, url, profile, rounded):
+    store.set_profile(profile)
+    before = time.time()
+    date = parsedate_to_datetime(ask(store, "PUT", url, b"x").headers["date"]).timestamp()
+    assert rounded(before) <= date <= rounded(time.time())

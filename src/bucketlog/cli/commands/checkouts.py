@@ -8,6 +8,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import init_async, join_async
 from bucketlog.api.results import Status
 from bucketlog.cli import text
+from bucketlog.cli.ages import age_rows
 from bucketlog.cli.options import OFFLINE, Option, byte_rate, takes, whole_number
 from bucketlog.cli.session import Session, optional
 from bucketlog.errors import Diverged, InvalidInput, Unavailable
@@ -21,7 +22,7 @@ _URL = Option("URL", "s3://bucket/prefix")
 @takes(
     _URL,
     Option("--sse KIND", "the encryption that every writer asks the bucket for: AES256 or aws:kms"),
-    Option("--sse-kms-key-id ID", "with aws:kms, the key's id, alias or ARN"),
+    Option("--sse-kms-key-id ID", "with aws:kms, the key's ARN"),
 )
 async def init(session: Session) -> None:
     args = session.args
@@ -122,6 +123,7 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",
         )
+    yield from age_rows(status)
     yield "disk", text.size(status.disk_bytes)
     for path in status.kept_copies:
         yield "earlier copy", path

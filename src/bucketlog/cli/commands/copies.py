@@ -36,7 +36,7 @@ async def move(session: Session) -> None:
         session.require_consent(
             "Move",
             f"This copies the store to {url} and closes {checkout_of(db).bucket.url}. Every checkout needs access to "
-            "the new place. Those on release 0.1.0 stop until they join it, as do all if it is on another server.",
+            "the new place. If that is on another server, they stop until they join it.",
         )
         session.advice = f"Run `bucketlog move {url}` again: the store may take no writes until it has finished."
         with session.console.progress("copying") as progress:
@@ -49,7 +49,7 @@ async def move(session: Session) -> None:
 @takes(
     Option("--to URL", "start again at this place, which is empty or holds a backup or copy"),
     *_SERVER,
-    Option("--force", "with --to, neither check nor close the old place, even if it is live"),
+    Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
     DRY_RUN,
     MESSAGE,
     YES,

@@ -1,10 +1,13 @@
 """`doctor`."""
 
+from contextlib import aclosing
 from pathlib import Path
 
 from bucketlog.api.database import checkout_of
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
-from bucketlog.checkout import NOT_RESTORED, Checkout
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.checkout import NOT_RESTORED, Checkout, describe_copy, original_of
 from bucketlog.cli import text
 from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
@@ -13,6 +16,7 @@ from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
 from bucketlog.jobs.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
+from bucketlog.resets.standing import examine
 
 _SHARED_FILE_SYSTEMS = "virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"
 
@@ -21,6 +25,8 @@ _SHARED_FILE_SYSTEMS = "virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf",
 async def doctor(session: Session) -> int:
     url = session.args.url or _own_url(session.args.directory)
     findings = await diagnose(url, Environment(), session.timeout_s)
+    if not _has_errors(findings):
+        findings += await _examine_place(url, session.timeout_s)
     if not session.args.url and not _has_errors(findings):
         findings += await _examine_checkout(session)
     findings += _examine_disk(Path(session.args.directory) if session.args.url else find_folder(session.args.directory))
@@ -43,10 +49,28 @@ def _own_url(directory: str) -> str:
     return membership.url
 
 
+async def _examine_place(url: str, timeout_s: float) -> list[Diagnosis]:
+    env = Environment()
+    async with aclosing(BucketClient(S3Bucket(url, env), env, timeout_s)) as client:
+        try:
+            found = await examine(client)
+            original = await original_of(client, found.home)
+        except Error as error:
+            return [Diagnosis("home", Severity.WARNING, f"Not checked whether this is a copy. {error.problem}.")]
+    if found.forward:
+        return [Diagnosis("home", Severity.WARNING, f"{url} is closed: the store has moved to {found.forward.url}.")]
+    if original:
+        summary, advice = describe_copy(client.bucket, original)
+        return [Diagnosis("home", Severity.WARNING, f"{summary}.", advice)]
+    if found.is_backup:
+        return [Diagnosis("home", Severity.WARNING, f"A first backup to {url} has not finished.", "Run it again.")]
+    return [Diagnosis("home", Severity.OK, "This is the live store, and not a copy.")] if found.head else []
+
+
 def _examine_disk(folder: Path) -> list[Diagnosis]:
     if (kind := file_system_of(folder)) not in _SHARED_FILE_SYSTEMS:
         return []
-    summary = f"{folder} is on {kind}, where SQLite's write-ahead log is reported to become corrupt."
+    summary = f"{folder} is on {kind}, where two processes' appends to one file can overwrite each other."
     advice = "Keep the checkout on a local disk. In a dev container, mount a volume at .bucketlog."
     return [Diagnosis("disk", Severity.WARNING, summary, advice)]
 

@@ -16,6 +16,7 @@ from bucketlog.errors import InvalidInput
     Option("FILE", "JSON Lines, CSV or TSV; gzip or plain; - is standard input"),
     Option("--format FORMAT", "jsonl, csv or tsv, if the file does not tell", choices=["jsonl", "csv", "tsv"]),
     Option("--key FIELD", 'the column or field that holds the keys; not for lines of {"key", "value"}'),
+    Option("--no-header", "the first row is a record too; the columns are column_1, column_2 and so on"),
     Option("--prefix PREFIX", "put this before every key", default=""),
     Option("--encoding NAME", "the file's encoding if it is not UTF-8, such as cp1252 or utf-16"),
     Option("--quoting STYLE", "none if quotes are just text, double if they enclose cells", choices=["none", "double"]),
@@ -35,7 +36,7 @@ from bucketlog.errors import InvalidInput
 )
 async def import_file(session: Session) -> None:
     args, console = session.args, session.console
-    types = dict(map(_column_type, args.type or ()))
+    types = _column_types(args.type or [])
     async with session.open_to_write() as db:
         with ExitStack() as stack:
             source = args.file
@@ -48,6 +49,7 @@ async def import_file(session: Session) -> None:
                 source,
                 args.format,
                 key=args.key,
+                header=not args.no_header,
                 types=types,
                 prefix=args.prefix,
                 encoding=args.encoding,
@@ -87,8 +89,12 @@ class _Output(io.RawIOBase):
         return len(lines)
 
 
-def _column_type(setting: str) -> tuple[str, str]:
-    column, found, type = setting.rpartition("=")
-    if not found:
-        raise InvalidInput(f"--type takes COLUMN=TYPE, such as age=int, not {setting!r}.")
-    return column, type
+def _column_types(settings: list[str]) -> dict[str, str]:
+    types: dict[str, str] = {}
+    for setting in settings:
+        column, found, type = setting.rpartition("=")
+        if not found:
+            raise InvalidInput(f"--type takes COLUMN=TYPE, such as age=int, not {setting!r}.")
+        if types.setdefault(column, type) != type:
+            raise InvalidInput(f"The column {column!r} is given more than one type.")
+    return types

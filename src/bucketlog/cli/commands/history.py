@@ -103,22 +103,23 @@ async def revert(session: Session) -> int:
         try:
             if session.would_ask and ((plan := await run(dry_run=True)).restored or plan.deleted):
                 url = checkout_of(db).bucket.url
-                session.require_consent("Revert", f"Reverting commit {args.commit} of {url} would {_effects(plan)}.")
+                effects = f"Reverting commit {args.commit} of {url} would {_effects(plan)}."
+                session.require_consent("Revert", " ".join([effects, *_jobs_left(plan)]))
             session.advice = f"If some of it was saved, `bucketlog revert {args.commit} --skip-changed` finishes it."
             done = await run(dry_run=args.dry_run)
         except Conflict as conflict:
             if not console.is_json:
                 console.lines(map(text.show_key, conflict.keys))
             return console.error("Conflict", str(conflict), conflict.exit_code, key=conflict.key, keys=conflict.keys)
-        skipped = [f"    skipped {text.show_key(key)}" for key in done.skipped]
+        left = [f"    skipped {text.show_key(key)}" for key in done.skipped] + _jobs_left(done)
         if args.dry_run:
-            console.result(done, f"Reverting commit {args.commit} would {_effects(done)}.", *skipped)
+            console.result(done, f"Reverting commit {args.commit} would {_effects(done)}.", *left)
         elif done.commit is None:
-            console.done(done, f"Commit {args.commit} has left nothing to revert, so nothing was written.", *skipped)
+            console.done(done, f"Commit {args.commit} has left nothing to revert, so nothing was written.", *left)
         else:
             place = f"commit {done.commit}" if done.commits == 1 else f"{done.commits} commits, up to {done.commit}"
             summary = f"put back {text.counted(done.restored, 'record')} and deleted {done.deleted:,}"
-            console.done(done, f"Reverted commit {args.commit} in {place}: {summary}.", *skipped)
+            console.done(done, f"Reverted commit {args.commit} in {place}: {summary}.", *left)
     return 0
 
 
@@ -133,16 +134,19 @@ async def watch(session: Session) -> None:
     async with session.open(follow=True) as db:
         feed = await db.watch(args.prefix, _after(args), through=args.to)
         console.note(f"Watching from after commit {feed.commit}.")
-        printed_through = feed.commit
+        printed_through, is_printing = feed.commit, False
         try:
             with console.while_read():
                 async for event in feed:
+                    is_printing = True
                     if console.is_json:
                         console.documents([{"event": _kind(event), **asdict(event)}])
                     else:
                         console.lines([_watch_line(event)])
-                    printed_through = feed.commit
+                    printed_through, is_printing = feed.commit, False
         except BaseException:
+            if not is_printing:  # the feed goes on past commits to other keys, and history may pass the last event
+                printed_through = feed.commit
             session.advice = f"`bucketlog watch --after {printed_through}` resumes."
             raise
         finally:
@@ -157,6 +161,14 @@ def _after(args: Namespace) -> int | None:
 def _effects(plan: Reverted) -> str:
     skipping = f", skipping {len(plan.skipped):,} changed since" if plan.skipped else ""
     return f"put back {text.counted(plan.restored, 'record')} and delete {plan.deleted:,}{skipping}"
+
+
+def _jobs_left(plan: Reverted) -> list[str]:
+    if not plan.jobs:
+        return []
+    ids = ", ".join(map(repr, plan.jobs[:_SHOWN_KEYS])) + ", ..." * (len(plan.jobs) > _SHOWN_KEYS)
+    submitted = f"That commit also submitted {text.counted(len(plan.jobs), 'job')} ({ids})"
+    return [f"{submitted}, which a revert does not stop. `bucketlog job cancel ID` does."]
 
 
 def _compare(difference: Difference) -> Iterator[str]:

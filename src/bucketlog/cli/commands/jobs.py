@@ -1,4 +1,4 @@
-"""`job submit`, `list`, `show`, `logs`, `wait`, `retry` and `cancel`."""
+"""`job submit`, `list`, `show`, `logs`, `wait`, `retry`, `cancel` and `delete`."""
 
 import os
 from collections.abc import Awaitable, Callable, Iterator
@@ -9,7 +9,7 @@ from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR, STDOUT
-from bucketlog.cli.options import DRY_RUN, Option, dated, moment, seconds, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, YES, Option, dated, moment, seconds, takes, whole_number
 from bucketlog.cli.session import TIMED_OUT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import Attempt, Job
@@ -20,7 +20,8 @@ _JOB_ID = Option("ID", "the job's id")
 _STATE = Option("--state STATE", f"one of {', '.join(_JOB_STATES)}", choices=_JOB_STATES)
 _NAME = Option("--name NAME", "only the jobs of this name")
 _SINCE = Option("--since TIME", "only the jobs submitted, started or ended since then, such as 2h", type=moment)
-_WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _SINCE, DRY_RUN
+_ID_PREFIX = Option("--id-prefix PREFIX", "only the jobs whose ids start with this")
+_WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _ID_PREFIX, _SINCE, DRY_RUN
 
 
 @takes(
@@ -64,21 +65,17 @@ def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
             session.console.note(f"{CONFIG_NAME} does not define {job.name!r}, so it waits for a runner that does.")
 
 
-@takes(_STATE, _NAME, Option("-n --limit N", "only the newest N", type=whole_number))
+@takes(_STATE, _NAME, _ID_PREFIX, Option("-n --limit N", "only the newest N", type=whole_number))
 async def list_jobs(session: Session) -> None:
-    args, console = session.args, session.console
+    args = session.args
     async with session.open() as db:
-        jobs = await db.jobs.list(args.state, args.name, args.limit)
-        if console.is_json:
-            console.documents(jobs)
-        elif jobs:
-            rows = [
-                (it.id, it.name, it.state, len(it.attempts), text.moment(it.submitted_at), it.reason or "")
-                for it in jobs
-            ]
-            reason = "REASON" if any(job.reason for job in jobs) else ""
-            console.lines(text.table([("ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED", reason), *rows]))
-        session.note_count(len(jobs), "job", db.position.commit, db.position.lineage)
+        jobs = await db.jobs.list(args.state, args.name, args.limit, id_prefix=args.id_prefix)
+        heading = "ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED", "REASON" if any(job.reason for job in jobs) else ""
+        session.listing(jobs, "job", db.position, heading, _row)
+
+
+def _row(job: Job) -> tuple[object, ...]:
+    return job.id, job.name, job.state, len(job.attempts), text.moment(job.submitted_at), job.reason or ""
 
 
 @takes(_JOB_ID)
@@ -132,16 +129,37 @@ async def cancel(session: Session) -> int:
     return await _change(session, AsyncJobLedger.cancel, AsyncJobLedger.cancel_many)
 
 
+@takes(_JOB_ID, DRY_RUN, YES)
+async def delete(session: Session) -> int:
+    args, id = session.args, session.args.id
+    async with session.open_to_write() as db:
+        if not (args.yes or args.dry_run) and (job := await db.jobs.show(id)):
+            session.require_consent(
+                "Delete",
+                f"This deletes the job {id!r} ({job.name}, {job.state}) and its output from "
+                f"{checkout_of(db).bucket.url}, for good. If its id is submitted again, it will run again.",
+            )
+        if not await db.jobs.delete(id, dry_run=args.dry_run):
+            return _absent(session, db)
+        news = f"It would delete job {id}, with its output." if args.dry_run else f"Deleted job {id}."
+        session.console.done({"id": id, "deleted": not args.dry_run}, news)
+        session.console.note("Its arguments stay in the history, until `snapshot` and `gc --keep-history 0` drop that.")
+    return 0
+
+
 async def _change(
     session: Session, one: Callable[..., Awaitable[Job | None]], many: Callable[..., Awaitable[list[Job]]]
 ) -> int:
     args, console = session.args, session.console
-    has_filter = (args.state, args.name, args.since) != (None, None, None)
+    has_filter = (args.state, args.name, args.id_prefix, args.since) != (None,) * 4
     if has_filter == (args.id is not None) or (args.dry_run and not has_filter):
-        raise InvalidInput("Give either a job's id, or any of --state, --name and --since, which take --dry-run too.")
-    async with session.open() if args.dry_run else session.open_to_write() as db:
+        raise InvalidInput(
+            "Give either a job's id, or any of --state, --name, --id-prefix and --since, which take --dry-run too."
+        )
+    async with session.open_to_write() as db:
         if has_filter:
-            jobs = await many(db.jobs, args.state, args.name, await dated(db, args.since), dry_run=args.dry_run)
+            since = await dated(db, args.since)
+            jobs = await many(db.jobs, args.state, args.name, since, id_prefix=args.id_prefix, dry_run=args.dry_run)
         elif job := await one(db.jobs, args.id):
             jobs = [job]
         else:

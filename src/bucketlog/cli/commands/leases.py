@@ -3,12 +3,14 @@
 import asyncio
 import os
 from contextlib import suppress
+from functools import partial
 
-from bucketlog.api.database import checkout_of
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.results import LeaseInfo
 from bucketlog.checkout import Checkout
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR
-from bucketlog.cli.options import TTL, Option, seconds, takes, whole_number
+from bucketlog.cli.options import MESSAGE, OFFLINE, TTL, YES, Option, seconds, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput, LeaseHeld
 from bucketlog.leases.grants import read_grant, user_lease
@@ -30,8 +32,8 @@ async def lock(session: Session) -> int:
     if (args.held_exit_code or 0) > 255:
         raise InvalidInput("An exit code is from 0 to 255.")
     async with session.open(follow=True) as db:
+        (checkout := checkout_of(db)).expect_a_write()
         if os.isatty(STDERR):
-            checkout = checkout_of(db)
             checkout.in_background(_explain_the_wait(session, checkout))
         try:
             return await db.run_locked(args.name, args.child, ttl=args.ttl, wait=0 if args.no_wait else args.wait)
@@ -49,20 +51,37 @@ async def _explain_the_wait(session: Session, checkout: Checkout) -> None:
             session.console.note(f"Waiting for {session.args.name!r}, which {grant.holder} (pid {grant.pid}) holds.")
 
 
-@takes()
-async def leases(session: Session) -> None:
-    console = session.console
+@takes(
+    OFFLINE,
+    Option("--break NAME", "fence the holder of this lock; it is free once its TTL has passed", excludes="time"),
+    YES,
+    MESSAGE,
+    example="bucketlog leases --break deploy -m 'hung since noon'",
+)
+async def leases(session: Session) -> int:
     async with session.open() as db:
-        held = await db.leases()
-        now = checkout_of(db).client.time()
-        if console.is_json:
-            console.documents(held)
-        elif held:
-            heading = "NAME", "KIND", "STATE", "GENERATION", "HOLDER", "PID", "TTL", "FOR"
-            rows = [
-                (it.name, it.kind, it.state, it.generation, it.holder, it.pid, f"{it.ttl:g} s", text.duration(age_s))
-                for it in held
-                for age_s in [now - it.granted_at]
-            ]
-            console.lines(text.table([heading, *rows]))
-        session.note_count(len(held), "lease", db.position.commit, db.position.lineage)
+        if (name := getattr(session.args, "break")) is not None:
+            return await _break(session, db, name)
+        held = await db.leases(offline=session.is_offline)
+        heading = "NAME", "KIND", "STATE", "GENERATION", "HOLDER", "PID", "TTL", "FOR"
+        session.listing(held, "lease", db.position, heading, partial(_row, checkout_of(db).client.time()))
+    return 0
+
+
+def _row(now: float, it: LeaseInfo) -> tuple[object, ...]:
+    age = text.duration(now - it.granted_at)
+    return it.name, it.kind, it.state, it.generation, it.holder, it.pid, f"{it.ttl:g} s", age
+
+
+async def _break(session: Session, db: AsyncDatabase, name: str) -> int:
+    checkout = checkout_of(db)
+    await checkout.settle_doubts()
+    if grant := await checkout.read(lambda view: read_grant(view, user_lease(name)), 0):
+        holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.client.time() - grant.granted_at)
+        session.require_consent("Break it", f"{holder} has held {name!r} for {age}. This stops its work.")
+        if broken := await db.break_lease(name, generation=grant.generation, message=session.args.message):
+            outcome = f"{holder} can save nothing more, and {name!r} can be taken in {broken.ttl:g} s."
+            session.console.done(broken, f"Broken in commit {broken.generation}. {outcome}")
+            return 0
+        return session.absent(f"That holder has just let go of {name!r}, so nothing was broken.", db.position)
+    return session.absent(f"Nobody holds the lock {name!r}. To end a job, use `bucketlog job cancel`.", db.position)

@@ -1,6 +1,5 @@
 """`get` and `scan`."""
 
-import os
 from collections.abc import Callable
 from functools import partial
 
@@ -28,7 +27,7 @@ async def get(session: Session) -> int:
         if console.is_json:
             console.documents([record])
         elif args.raw and isinstance(record.value, str):
-            console.lines([text.safe_lines(record.value) if os.isatty(STDOUT) else record.value])
+            console.lines([text.safe_lines(record.value) if console.is_terminal(STDOUT) else record.value])
         else:
             console.documents([record.value])
         console.note(f"version {record.version}, at {session.place(record.commit)}")

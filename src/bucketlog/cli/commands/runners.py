@@ -11,17 +11,11 @@ _NAMES_SHOWN = 4
 
 @takes()
 async def list_runners(session: Session) -> None:
-    console = session.console
     async with session.open_to_write() as db:
-        runners = await db.runners.list()
-        if console.is_json:
-            console.documents(runners)
-        elif runners:
-            heading = "RUNNER", "STATE", "VERSION", "LAG", "JOBS", "QUEUES", "DEFINITIONS"
-            console.lines(text.table([heading, *map(_runner_row, runners)]))
-        session.note_count(len(runners), "runner", db.position.commit, db.position.lineage)
+        heading = "RUNNER", "STATE", "VERSION", "LAG", "JOBS", "QUEUES", "DEFINITIONS"
+        session.listing(runners := await db.runners.list(), "runner", db.position, heading, _runner_row)
         if any(runner.state == "silent" for runner in runners):
-            console.note("A silent runner did not answer. It is dead, far behind, or of release 0.1.0.")
+            session.console.note("A silent runner did not answer. It is dead, or far behind.")
 
 
 def _runner_row(runner: RunnerInfo) -> tuple[str, ...]:
@@ -49,15 +43,9 @@ async def drain(session: Session) -> int:
 
 @takes()
 async def list_queues(session: Session) -> None:
-    console = session.console
     async with session.open() as db:
-        queues = await db.queues.list()
-        if console.is_json:
-            console.documents(queues)
-        elif queues:
-            heading = "QUEUE", "STATE", "READY", "HELD", "RUNNING", "FAILED", "RUNNERS", "OLDEST WAIT"
-            console.lines(text.table([heading, *map(_queue_row, queues)]))
-        session.note_count(len(queues), "queue", db.position.commit, db.position.lineage)
+        heading = "QUEUE", "STATE", "READY", "HELD", "RUNNING", "FAILED", "RUNNERS", "OLDEST WAIT"
+        session.listing(await db.queues.list(), "queue", db.position, heading, _queue_row)
 
 
 def _queue_row(queue: Queue) -> tuple[object, ...]:

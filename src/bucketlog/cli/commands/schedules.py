@@ -1,25 +1,36 @@
-"""`schedule list`, `apply`, `pause` and `resume`."""
+"""`apply`, and `schedule list`, `apply`, `pause` and `resume`."""
+
+from collections.abc import Sequence
 
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.cli import text
 from bucketlog.cli.options import CONFIG, DRY_RUN, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
+from bucketlog.jobs.steering import Limit, SettingChange
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
 
 
+@takes(CONFIG, Option("--prune", "also remove the settings of jobs that the file does not define"), DRY_RUN)
+async def apply_all(session: Session) -> None:
+    args = session.args
+    async with session.open_to_write() as db:
+        changes = await db.apply(config=args.config, prune=args.prune, dry_run=args.dry_run)
+        _report(session, changes)
+        if not changes:
+            session.console.note("No job has a schedule, a limit or a queue of its own.")
+
+
 @takes()
 async def list_schedules(session: Session) -> None:
-    console = session.console
     async with session.open() as db:
-        found = await db.schedules.list()
-        if console.is_json:
-            console.documents(found)
-        elif found:
-            rows = [(it.name, it.schedule, it.timezone, it.missed, it.state, _next(it), _args(it)) for it in found]
-            console.lines(text.table([("NAME", "SCHEDULE", "TIMEZONE", "MISSED", "STATE", "NEXT", "ARGS"), *rows]))
-        session.note_count(len(found), "schedule", db.position.commit, db.position.lineage)
+        heading = "NAME", "SCHEDULE", "TIMEZONE", "MISSED", "STATE", "NEXT", "ARGS"
+        session.listing(await db.schedules.list(), "schedule", db.position, heading, _row)
+
+
+def _row(it: Schedule) -> tuple[str, ...]:
+    return it.name, it.schedule, it.timezone, it.missed, it.state, _next(it), _args(it)
 
 
 @takes(
@@ -30,7 +41,7 @@ async def list_schedules(session: Session) -> None:
 )
 async def apply(session: Session) -> None:
     args = session.args
-    async with session.open() if args.dry_run else session.open_to_write() as db:
+    async with session.open_to_write() as db:
         changes = await db.schedules.apply(
             names=None if args.name is None else [args.name], config=args.config, prune=args.prune, dry_run=args.dry_run
         )
@@ -41,13 +52,13 @@ async def apply(session: Session) -> None:
 
 @takes(_SCHEDULE, DRY_RUN)
 async def pause(session: Session) -> int:
-    async with session.open() if session.args.dry_run else session.open_to_write() as db:
+    async with session.open_to_write() as db:
         return _report_one(session, db, await db.schedules.pause(session.args.name, dry_run=session.args.dry_run))
 
 
 @takes(_SCHEDULE, DRY_RUN)
 async def resume(session: Session) -> int:
-    async with session.open() if session.args.dry_run else session.open_to_write() as db:
+    async with session.open_to_write() as db:
         return _report_one(session, db, await db.schedules.resume(session.args.name, dry_run=session.args.dry_run))
 
 
@@ -60,31 +71,39 @@ def _report_one(session: Session, db: AsyncDatabase, change: ScheduleChange | No
     return 0
 
 
-def _report(session: Session, changes: list[ScheduleChange]) -> None:
+def _report(session: Session, changes: Sequence[ScheduleChange | SettingChange]) -> None:
     for change in changes:
-        session.console.done(change, f"{change.name}: {_describe(change)}")
+        setting = f"{change.setting} " if isinstance(change, SettingChange) else ""
+        session.console.done(change, f"{change.name}: {setting}{_describe(change)}")
     if session.args.dry_run:
         session.console.note("This was a dry run, so nothing was changed.")
 
 
-def _describe(change: ScheduleChange) -> str:
+def _describe(change: ScheduleChange | SettingChange) -> str:
     before, after = change.before, change.after
     if change.action == "kept":
-        return "kept, though the file does not define this job; name it, or pass --prune, to remove it"
+        return "kept, though the file does not define this job; pass --prune to remove it"
     if after is None:
         return change.action
     terms = f" from {_terms(before)} to {_terms(after)}" if before and change.action == "changed" else ""
     if change.action == "added":
         terms = f" as {_terms(after)}"
+    if not isinstance(after, Schedule):
+        return f"{change.action}{terms}"
     if after.next_at is not None:
         return f"{change.action}{terms}; next at {_next(after)}"
     return "paused" if change.action == "paused" else f"{change.action}{terms}; it is {after.state}"
 
 
-def _terms(schedule: Schedule) -> str:
-    args = "" if schedule.args is None else f", args {_args(schedule)}"
-    overlap = ", overlap skip" if schedule.overlap == "skip" else ""
-    return f'"{schedule.schedule}" ({schedule.timezone}, missed {schedule.missed}{overlap}{args})'
+def _terms(terms: Schedule | Limit | str) -> str:
+    if isinstance(terms, str):
+        return repr(terms)
+    if isinstance(terms, Limit):
+        group = "" if terms.by is None else f" for each {terms.by!r}"
+        return f"{terms.most:,} at once{group}" + f" (priority {terms.priority})" * bool(terms.priority)
+    args = "" if terms.args is None else f", args {_args(terms)}"
+    overlap = ", overlap skip" if terms.overlap == "skip" else ""
+    return f'"{terms.schedule}" ({terms.timezone}, missed {terms.missed}{overlap}{args})'
 
 
 def _next(schedule: Schedule) -> str:

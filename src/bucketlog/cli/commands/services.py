@@ -57,7 +57,8 @@ def _last_read_ns(checkout: Checkout) -> int | None:
 
 
 @takes(
-    Option("--until-idle", "end when no job is pending or running anywhere"),
+    Option("--until-idle", "end when its queues have no job running, and none that it could start"),
+    Option("--max-jobs N", "claim no more than N jobs, and end when they have", type=whole_number),
     TTL,
     Option("-j --concurrency N", "jobs at once; 1", type=whole_number, default=1),
     Option("--queue QUEUE", 'take work from this queue instead of "default"; may be repeated', action="append"),
@@ -85,11 +86,13 @@ async def work(session: Session) -> int:
     async with session.open(follow=True, max_staleness=5.0) as db:
         checkout = checkout_of(db)
         with _monitored(session, checkout, events):
-            logs.event("working", url=checkout.bucket.url, concurrency=args.concurrency, queues=args.queue)
+            place = {"url": checkout.bucket.url, "workspace": str(checkout.folder.parent)}
+            logs.event("working", **place, concurrency=args.concurrency, queues=args.queue)
             report = await db.work(
                 concurrency=args.concurrency,
                 ttl=args.ttl,
                 until_idle=args.until_idle,
+                max_jobs=args.max_jobs,
                 queues=args.queue,
                 config=args.config,
                 control=control,
@@ -121,7 +124,7 @@ async def _log_changes(checkout: Checkout) -> None:
     failing_since: float | None = None
     is_out = False
     while True:
-        await asyncio.sleep(1)
+        await checkout.rest(1)
         if (health := checkout.health).confirmed_at > confirmed:
             if is_out and failing_since is not None:
                 logs.event("bucket reachable again", outage_s=round(env.now() - failing_since))

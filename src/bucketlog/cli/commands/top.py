@@ -8,6 +8,7 @@ from contextlib import suppress
 from bucketlog.api.database import checkout_of
 from bucketlog.cli import logs, screen, text
 from bucketlog.cli.activity import Activity, Picture
+from bucketlog.cli.ages import OVERDUE, age_rows
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.options import Option, positive_seconds, takes
 from bucketlog.cli.screen import BAR, BOLD, DIM, PLAIN, RED, Line
@@ -17,7 +18,7 @@ from bucketlog.history.events import Commit
 
 _TIMEOUT_S = 3.0  # an outage should show soon
 _PRINTED_ROWS = 60
-_BAD_STATES = "abandoned", "failed", "lost"
+_BAD_STATES = "abandoned", "broken", "failed", "lost"
 
 Section = tuple[str, Sequence[str], list[Sequence[object]]]  # title, headings, rows
 
@@ -100,6 +101,7 @@ def _header(picture: Picture) -> list[Line]:
         (BAR, text.safe(f"bucketlog top   {status.url}   {_clock(picture.time)}")),
         (RED if status.problem else PLAIN, "   ".join(facts)),
         (DIM, "   ".join(details)),
+        *((RED if what == OVERDUE else PLAIN, text.safe(f"{what}: {age}")) for what, age in age_rows(status)),
     ]
 
 

@@ -34,7 +34,7 @@ async def collect(session: Session) -> None:
     if args.remember and args.keep_history is None:
         raise InvalidInput("--remember needs --keep-history, to say how much history the store should keep.")
     async with session.open() as db:
-        if args.keep_history is not None and session.would_ask:
+        if args.keep_history is not None and not (args.yes or args.dry_run):
             await _ask_before_dropping(session, db)
         result = await db.gc(dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember)
         (session.console.result if args.dry_run else session.console.done)(

@@ -73,7 +73,7 @@ async def add(session: Session) -> None:
 @takes(
     KEY,
     _IF_VERSION,
-    Option("--prefix", "delete every key that starts with KEY, in one commit", excludes="condition"),
+    Option("--prefix", "delete every key that starts with KEY; past a million, in steps", excludes="condition"),
     DRY_RUN,
     YES,
     MESSAGE,
@@ -92,8 +92,8 @@ async def delete(session: Session) -> None:
 async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> None:
     args, console = session.args, session.console
     documents.build_request(delete_prefix=[prefix])  # refuse a bad one before asking about it
-    found = await db.scan(prefix, limit=documents.MAX_COMMIT_RECORDS + 1 if args.dry_run or session.would_ask else 1)
-    documents.require_deletable(count := found.count(), prefix)
+    found = await db.scan(prefix, limit=None if args.dry_run or session.would_ask else 1)
+    count = found.count()
     doomed = f"{text.counted(count, 'record')} under {prefix!r}"
     result = {"commit": found.commit, "lineage": found.lineage, "deleted": count, "dry_run": args.dry_run}
     if args.dry_run:
@@ -103,9 +103,17 @@ async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> No
     else:
         if session.would_ask:
             session.require_consent("Delete", f"This deletes {doomed} from {checkout_of(db).bucket.url}, for everyone.")
-        saved = await db.commit(delete_prefix=[prefix], message=args.message)
+        steps: list[Saved] = []
+
+        def report(step: Saved) -> None:
+            steps.append(step)
+            console.note(progress := f"Deleted {step.deleted:,} records so far, as of commit {step.commit}.", step)
+            session.advice = f"{progress} Run it again to finish."
+
+        saved = await db.delete_prefix(prefix, message=args.message, on_step=report)
         result |= {"commit": saved.commit, "lineage": saved.lineage, "deleted": saved.deleted}
-        console.done(result, f"Deleted {text.counted(saved.deleted or 0, 'record')} in commit {saved.commit}.")
+        commits = f"{len(steps) + 1} commits, ending with" if steps else "commit"
+        console.done(result, f"Deleted {text.counted(saved.deleted or 0, 'record')} in {commits} {saved.commit}.")
 
 
 @takes(
@@ -143,10 +151,9 @@ def _given(session: Session, word: str, what: str) -> str:
 
 
 def _read_input(session: Session, what: str) -> str:
-    if os.isatty(STDIN):
+    if session.console.is_terminal(STDIN):
         session.console.note(f"Type {what}, then Ctrl-D on a line of its own.")
-    with open(STDIN, "rb", closefd=False) as stream:
-        data = stream.read(_MAX_INPUT_BYTES + 1)
+    data = session.console.read(_MAX_INPUT_BYTES + 1)
     if len(data) > _MAX_INPUT_BYTES:
         raise InvalidInput(f"Standard input has more than {_MAX_INPUT_BYTES >> 20} MiB. Use `bucketlog import`.")
     if not data:  # more often a failed command before the pipe than a wish

@@ -6,7 +6,7 @@
 WORKLOADS = {
     "everyday": "2 commits a second with peaks of 50, seen by every checkout, with 1 request in 100 failing",
     "burst": "1,400 writers make 5,000 commits",
-    "sustained": "1,400 writers commit for a minute",
+    "sustained": "1,400 writers commit for a minute, as fast as they can or at a set rate",
     "lone": "one writer, beside a plain swap loop",
     "writers": "64 writers, beside a plain swap loop, delta-rs and SlateDB",
     "tasks": "64 async tasks in one process, beside SlateDB",
@@ -14,6 +14,7 @@ WORKLOADS = {
     "counter": "200 writers add to one key",
     "transact": "writers read and rewrite one key in transactions",
     "one-shot": "a burst of `bucketlog put` commands",
+    "shell": "commands and a shell job over TLS, with a role, at each site",
     "transfers": "200 writers move money between Zipf accounts, in transactions or under a bound",
     "relock": "a waiter beside a holder that takes its lease again at once",
     "guests": "far, slow or exiting writers join near ones that are already busy",
@@ -34,6 +35,8 @@ WORKLOADS = {
     "reads": "local gets, a prefix scan and an export, with a million changes since the snapshot",
     "snapshot": "a snapshot after a million changes, beside other writers",
     "rewind": "what a follower downloads after a rewind of a few commits",
+    "scattered-import": "what a follower downloads after an import that touches every part",
     "behind": "checkouts that are an hour, a day and 14 days behind catch up",
     "idle-follower": "the memory and CPU of one `bucketlog follow`",
+    "idle-runners": "the CPU of 20 idle `bucketlog work` commands on a machine, beside that of one",
 }

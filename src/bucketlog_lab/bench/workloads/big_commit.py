@@ -1,6 +1,7 @@
 """One cloud checkout makes a huge write in a quiet store, and then another amid a steady stream of small commits.
 
 The small commits go on until the second write has ended. They touch other keys, or new ones under a deleted prefix.
+For `gc`, the first write leaves that many old posts, and the second collects them.
 """
 
 import argparse
@@ -12,6 +13,10 @@ from typing import Any
 import msgspec
 
 from bucketlog import Unavailable
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
+from bucketlog.protocol.proposals import new_id
+from bucketlog.tasks import in_lanes
 from bucketlog_lab.bench import closed_loop, commands, dataset
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
@@ -29,8 +34,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=10, writers=32)
     parser.add_argument("--rate", type=count, default=50, help="small commits a second (%(default)s)")
     parser.add_argument("--big-records", type=count, default=200_000, help="(%(default)s)")
+    parser.add_argument("--noise-bytes", type=count, help="more in each of their values (none)")
     parser.add_argument(
-        "--by", choices=["commit", "transact", "import", "del-prefix"], default="commit", help="(%(default)s)"
+        "--by", choices=["commit", "transact", "import", "del-prefix", "gc"], default="commit", help="(%(default)s)"
     )
 
 
@@ -45,8 +51,22 @@ async def prepare(actor: Actor) -> None:
             await actor.save({f"{prefix(actor, label)}{n}": n for n in range(actor.options["big_records"])})
 
 
+async def leave_posts(actor: Actor) -> None:
+    client = checkout_of(actor.db).client
+    ids = (new_id(0, 1, actor.random) for _ in range(actor.options["big_records"]))
+    await in_lanes(ids, lambda id: client.create(names.new_post(0, id, 1, actor.random), b"expired"), lanes=150)
+    await asyncio.sleep(client.env.tuning.proposal_lifetime_s)
+
+
 async def write_big(actor: Actor, label: str) -> None:
-    if actor.options["by"] == "del-prefix":
+    if actor.options["by"] == "gc":
+        with actor.writing(Write(actor.index, 0.0, {actor.key(1): actor.value()}, label=label)) as write:
+            if label == "alone":
+                await leave_posts(actor)
+            else:
+                actor.trace.notes["deleted"] = (await actor.db.gc()).objects
+            write.commit = (await actor.db.commit(put=write.put)).commit  # which marks its end in the log
+    elif actor.options["by"] == "del-prefix":
         await commands.delete_prefix(actor, prefix(actor, label), label)
     else:
         await put_many(actor, label)
@@ -63,6 +83,8 @@ async def write_small(actor: Actor) -> None:
 async def put_many(actor: Actor, label: str) -> None:
     ranks = range(dataset.ZIPF_KEYS, dataset.ZIPF_KEYS + actor.options["big_records"])
     records = {actor.key(rank): actor.value() for rank in ranks}
+    for value in records.values() if actor.options["noise_bytes"] else ():
+        value["noise"] = actor.random.randbytes(actor.options["noise_bytes"] // 2).hex()
     lines = msgspec.json.Encoder().encode_lines([{"key": key, "value": value} for key, value in records.items()])
 
     async def rewrite(tx: Any) -> None:
@@ -122,6 +144,8 @@ def report(results: Results) -> Report:
             report.add(row, f"saved in {big.wait_s:.2f} s", **{f"{label}_s": big.wait_s})
         else:
             report.add(row, f"NOT saved: {big.outcome if big else 'not reached'}", **{f"{label}_s": math.inf})
+    if deleted := results.traces[0].notes.get("deleted"):
+        report.add("deleted", f"{deleted:,} objects", deleted=deleted)
     began = bigs["big"].called if "big" in bigs else math.inf
     small = [write for write in results.writes if write.label == "small"]
     report.add_waits([write for write in small if 0 < write.returned < began], "small, before it", "before")

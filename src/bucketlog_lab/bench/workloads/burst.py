@@ -7,14 +7,18 @@ import argparse
 import asyncio
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
+from bucketlog_lab.bench import combiner_faults
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.floors import crowd
+from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import Layout, evenly
 from bucketlog_lab.bench.records import Outcome, Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.bench.trial import Members, Scenario, run_trial
+from bucketlog_lab.bench.trial import Scenario, run_trial
 from bucketlog_lab.fleet.harness import count
 
 START_SPREAD_S = 1.0
@@ -25,9 +29,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--writers", type=count, help="of them that write (seven in ten of each site)")
     parser.add_argument("--commits", type=count, help="in all (2.5 for each checkout)")
     parser.add_argument("--give-up-s", type=float, default=600, help="stop and report what was saved (%(default)s)")
-    parser.add_argument("--fault", choices=["kill-combiner", "pause-combiner"])
+    combiner_faults.add_arguments(parser, "starve-combiner")
     parser.add_argument("--fault-at-s", type=float, default=1.5, help="(%(default)s)")
-    parser.add_argument("--pause-s", type=float, default=3.0, help="before a paused combiner wakes (%(default)s)")
 
 
 def shares(writers: Sequence[int], commits: int) -> dict[int, int]:
@@ -49,13 +52,6 @@ async def save(actor: Actor, commits: int) -> None:
         commits -= (await actor.commit_typical()).outcome is Outcome.SAVED
 
 
-async def strike_if_combining(actor: Actor) -> None:
-    """Only the process knows that it combines, and this way needs no word between hosts."""
-    await actor.sleep_until(actor.options["fault_at_s"])
-    if actor.db.is_combining:
-        actor.strike(actor.options["fault"].removesuffix("-combiner"))
-
-
 async def prepare(actor: Actor) -> None:
     await actor.open(follow=True)
     actor.plan = plan(actor.options).get(actor.index, 0)
@@ -64,27 +60,19 @@ async def prepare(actor: Actor) -> None:
 async def act(actor: Actor) -> None:
     async with asyncio.TaskGroup() as tasks:
         if actor.options["fault"]:
-            tasks.create_task(strike_if_combining(actor))
+            tasks.create_task(combiner_faults.strike_if_combining(actor, actor.options["fault_at_s"]))
         await actor.sleep_until(actor.random.uniform(0, START_SPREAD_S))
         await save(actor, actor.plan)
 
 
-def resume_the_paused(harness: BenchHarness, members: Members) -> None:
-    harness.hosts.sleep_until(harness.record.start + harness.args.fault_at_s + harness.args.pause_s)
-    for member in members.values():
-        if member.paused:
-            member.resume()
-
-
 def measure(harness: BenchHarness) -> None:
-    during = resume_the_paused if harness.args.fault == "pause-combiner" else None
     run_trial(
         harness,
         Scenario(
             layout=Layout.reference(harness.args.checkouts),
             prepare=prepare,
             act=act,
-            during=during,
+            during=partial(combiner_faults.resume_the_paused, struck_s=harness.args.fault_at_s),
             give_up_s=harness.args.give_up_s,
         ),
     )
@@ -98,17 +86,16 @@ def report(results: Results) -> Report:
         results, title, ["saved", "refused", "all_saved_s", "saved_p99_s", "visible_p50_s", "visible_p99_s"]
     )
     report.add_outcomes()
-    struck = [trace for trace in results.traces if trace.struck]
-    if options["fault"]:
-        moments = ", ".join(f"member {trace.member} at {trace.notes['struck_s']:.2f} s" for trace in struck)
-        report.add(options["fault"], moments or "nobody", struck=len(struck))
-        if not struck:
-            report.problems.append("nobody was combining at --fault-at-s, so the fault was not tested")
-    for trace in struck:
+    combiner_faults.add_strikes(report)
+    for trace in results.traces:
         if trace.struck == "kill":  # the rest of its share dies with it
             owed[trace.member] = sum(write.outcome is Outcome.SAVED for write in trace.writes)
     last = report.add_all_saved(owed)
     report.add_visibility(results.writes)
     report.add_waits(results.writes)
+    if (setting := Setting.of(results)) and report.figures["all_saved_s"] < math.inf:
+        all_saved_s, visible_s = crowd.burst_s(setting, owed, START_SPREAD_S)
+        report.add_floor("all_saved_s", all_saved_s, "floor {:.2f} s")
+        report.add_floor("visible_p99_s", visible_s, "p99 {:.2f} s at that floor")
     report.add_costs_and_checks(busy_until=last)
     return report

@@ -1,40 +1,57 @@
-"""A quiet fleet with a peak each minute. Commits come at random times, each from an awake checkout drawn at random."""
+"""A quiet fleet with a peak a minute. Peaks and commits come at random times, each commit from any awake checkout."""
 
 import argparse
 import asyncio
 import random
-from collections.abc import Callable, Coroutine
+from bisect import bisect_left
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
-from bucketlog_lab.bench import everyday_jobs
+from bucketlog_lab.bench import combiner_faults, everyday_jobs, upkeep
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.dataset import zipf_rank
+from bucketlog_lab.bench.floors import everyday as floor
+from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs
 from bucketlog_lab.bench.layout import Layout, evenly
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.trial import Members, Scenario, run_trial
+from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
 
 PEAK_EVERY_S = 60
 LEAST_COMMITS = 1000  # so that a p99 means something
 IDLE_AFTER_S = 60.0  # the product slows an unread checkout's polls after this long
-UNCOUNTED_CHECKOUTS = 1000  # a larger fleet that has just started polls over its budget for a minute, until counted
+CENSUS_S = 90.0  # until machines have left markers, corrected them and been counted again
+UNCOUNTED_CHECKOUTS = 1000  # a smaller fleet polls at about its budget without that
 FINISH_S = 60.0  # for the last commits
 JOBS_END_AFTER_S = 3.0  # so that cutting the jobs short delays none of them
+USUAL_AGE_S, GUESSES = 0.35, 5  # of a commit when it shows, and how many a follower looks for
+BEFORE_A_STRIKE_S, AFTER_A_STRIKE_S = 0.2, 1.0  # the writes called between these are the ones that it holds up
+
+
+class Call(NamedTuple):
+    moment: float
+    member: int
+    in_peak_s: float | None  # how far into a peak it comes
+    first_rank: int  # of its keys
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--checkouts", type=count, default=2000, help="processes (%(default)s)")
     parser.add_argument("--awake", type=count, help="of them that read and write; the rest are only open (all)")
-    parser.add_argument("--runners", type=int, help="of the awake that also run jobs (seven in ten)")
+    parser.add_argument("--runners", type=int, help="of the awake that also run jobs (seven in ten; none with --fault)")
     parser.add_argument("--seconds", type=count, help=f"(whole minutes, until there are {LEAST_COMMITS:,} commits)")
     parser.add_argument("--rate", type=count, default=2, help="commits a second (%(default)s)")
     parser.add_argument("--peak-rate", type=count, default=50, help="commits a second in a peak (%(default)s)")
     parser.add_argument("--peak-s", type=float, default=2.0, help="the length of each minute's peak (%(default)s)")
     parser.add_argument("--failing", type=float, default=0.01, help="the share of requests that fail (%(default)s)")
+    combiner_faults.add_arguments(parser)
+    parser.add_argument("--fault-every-s", type=count, default=15, help="(%(default)s)")
 
 
 def awake(options: dict[str, Any]) -> list[int]:
@@ -44,21 +61,48 @@ def awake(options: dict[str, Any]) -> list[int]:
 def runners(options: dict[str, Any]) -> list[int]:
     """The first of the awake, which are those in the cloud."""
     members = awake(options)
-    return members[: len(members) * 7 // 10 if options["runners"] is None else max(0, options["runners"])]
+    usual = 0 if options["fault"] else len(members) * 7 // 10
+    return members[: usual if options["runners"] is None else max(0, options["runners"])]
 
 
-def first_peak_s(options: dict[str, Any]) -> float:
-    return float(min(options["seconds"], PEAK_EVERY_S) * 2 / 3)
+def peaks(options: dict[str, Any]) -> list[float]:
+    """When each begins. Their number is fixed, so that runs have like bills."""
+    rng, seconds = random.Random(f"peaks/{options['seed']}"), options["seconds"]
+    return [rng.uniform(0, max(0, seconds - options["peak_s"])) for _ in range(max(1, round(seconds / PEAK_EVERY_S)))]
 
 
-def plan(options: dict[str, Any]) -> list[tuple[float, int, str]]:
-    """When each commit is called, by whom, and whether in a peak. Every member draws the same plan."""
-    rng, members, commits, moment = random.Random(options["seed"]), awake(options), [], 0.0
-    while (moment := moment + rng.expovariate(options["peak_rate"] + options["rate"])) < options["seconds"]:
-        in_peak = (moment - first_peak_s(options)) % PEAK_EVERY_S < options["peak_s"]
-        if rng.uniform(0, options["peak_rate"] + options["rate"]) < options["peak_rate" if in_peak else "rate"]:
-            commits.append((moment, rng.choice(members), "peak" if in_peak else "quiet"))
-    return commits
+def strikes(options: dict[str, Any]) -> list[float]:
+    """When the combiner is killed or paused. A commit is called at each."""
+    rng, every_s = random.Random(f"strikes/{options['seed']}"), options["fault_every_s"]
+    numbers = range(1, options["seconds"] // every_s) if options["fault"] else ()
+    return [(number + rng.uniform(0, 0.25)) * every_s for number in numbers]
+
+
+def plan(options: dict[str, Any]) -> list[Call]:
+    """Every member draws the same plan."""
+    rng, members, seconds = random.Random(options["seed"]), awake(options), options["seconds"]
+
+    def moments(rate: float, length_s: float) -> Iterator[float]:
+        moment = 0.0
+        while rate > 0 and (moment := moment + rng.expovariate(rate)) < length_s:
+            yield moment
+
+    starts, length_s = peaks(options), options["peak_s"]
+    times = [*moments(options["rate"], seconds), *strikes(options)]
+    times += [start + s for start in starts for s in moments(options["peak_rate"] - options["rate"], length_s)]
+    calls = []
+    for moment in sorted(times):
+        in_peak_s = max((moment - start for start in starts if 0 <= moment - start < length_s), default=None)
+        calls.append(Call(moment, rng.choice(members), in_peak_s, zipf_rank(rng)))
+    return calls
+
+
+def likely_new_ranks(actor: Actor, calls: list[Call]) -> list[int]:
+    """The first keys of the commits that are likeliest to have just shown."""
+    aim = actor.now() - actor.start - USUAL_AGE_S
+    place = bisect_left(calls, aim, key=lambda call: call.moment)
+    near = sorted(calls[max(0, place - GUESSES) : place + GUESSES], key=lambda call: abs(call.moment - aim))
+    return [call.first_rank for call in near[:GUESSES]] or [1]
 
 
 def seconds_for_enough_commits(options: dict[str, Any]) -> int:
@@ -69,12 +113,14 @@ def seconds_for_enough_commits(options: dict[str, Any]) -> int:
 
 
 async def prepare(actor: Actor) -> None:
-    options, members = actor.options, awake(actor.options)
+    options, members, calls = actor.options, awake(actor.options), plan(actor.options)
+    actor.may_be_killed = options["fault"] == "kill-combiner"
+    actor.likely_new_ranks = partial(likely_new_ranks, actor, calls)
     await actor.open(follow=actor.index in members)
     steps: list[tuple[float, Callable[[], Coroutine[Any, Any, object]]]] = [
-        (moment, partial(actor.commit_typical, label))
-        for moment, member, label in plan(options)
-        if member == actor.index
+        (call.moment, partial(actor.commit_typical, "quiet" if call.in_peak_s is None else "peak", call.first_rank))
+        for call in calls
+        if call.member == actor.index
     ]
     for number, (moment, length_s) in enumerate(
         everyday_jobs.plan(options["seed"], len(runners(options)), options["seconds"])
@@ -99,25 +145,52 @@ async def act(actor: Actor) -> None:
         await runner.finish()
 
 
-def mark_the_bill(harness: BenchHarness, _: Members) -> None:
-    harness.mark("first peak", harness.record.start + first_peak_s(harness.options))
+def during(harness: BenchHarness, members: Members) -> None:
+    combiner_faults.strike_the_busiest(harness, members, strikes(harness.options))
     harness.mark("billed", harness.record.start + harness.options["seconds"])
 
 
 def measure(harness: BenchHarness) -> None:
     args, options = harness.args, harness.options
+    if args.fault and args.runners:
+        raise FleetError("--fault needs a fleet without runners, since a struck runner's job would not end in the run.")
     options["seconds"] = args.seconds or seconds_for_enough_commits(options)
     some_sleep = len(awake(options)) < args.checkouts
     scenario = Scenario(
         layout=Layout.reference(args.checkouts),
         prepare=prepare,
         act=act,
-        during=mark_the_bill,
+        during=during,
         faults=[Fault("internal", probability=args.failing)] if args.failing else [],
-        warm_up_s=5 + (IDLE_AFTER_S if some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS else 0),
+        warm_up_s=5 + IDLE_AFTER_S * some_sleep + CENSUS_S * (some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS),
         give_up_s=options["seconds"] + FINISH_S,
     )
+    harness.forget_earlier_fleets()
     run_trial(harness, scenario)
+    upkeep.count_requests(harness)
+
+
+def add_struck_waits(report: Report) -> None:
+    struck, start = combiner_faults.add_strikes(report), report.results.lead.start
+    held_up = [
+        write
+        for moment, member in struck
+        for write in report.results.writes
+        if write.member != member and -BEFORE_A_STRIKE_S <= write.called - start - moment <= AFTER_A_STRIKE_S
+    ]
+    if struck:
+        report.add_waits(held_up, "wait, at a strike", "struck_saved")
+        report.headline.append("struck_saved_max_s")
+
+
+def add_floor(report: Report, setting: Setting) -> None:
+    options = report.results.options
+    calls, seconds = [call[:3] for call in plan(options)], options["seconds"]
+    peak_share = min(1, len(peaks(options)) * options["peak_s"] / seconds)
+    if calls:
+        load = floor.Load(awake(options), calls, seconds, peak_share, options["failing"])
+        if p99_s := floor.visible_p99_s(setting, load, report.figures["monthly_dollars"]):
+            report.add_floor("visible_p99_s", p99_s, "floor of the p99 at this bill {:.2f} s")
 
 
 def report(results: Results) -> Report:
@@ -136,8 +209,14 @@ def report(results: Results) -> Report:
         report.add_waits(
             [write for write in results.writes if write.label == label], f"wait, {label}", f"{label}_saved"
         )
-    report.add_bill("start", "billed")
-    report.add_bill("start", "first peak", "without the peaks", "quiet_monthly")
+    add_struck_waits(report)
+    marks = results.lead.marks
+    report.add_bill("start", "billed", hourly=marks["after upkeep"].since(marks["before upkeep"]))
+    first_ms, last_ms = marks["start"].pace_ms, marks["billed"].pace_ms
+    if first_ms or last_ms:
+        report.add("the pace", f"{first_ms:,} ms at the start, and {last_ms:,} at the end", pace_ms=last_ms)
+    if setting := Setting.of(results):
+        add_floor(report, setting)
     report.add_traffic("start", "billed")
     report.add_cpu(results.lead.marks["billed"].time)
     starts = [Start(*start) for trace in results.traces for start in trace.notes.get("starts", [])]

@@ -50,7 +50,7 @@ def measure(harness: BenchHarness) -> None:
                 time.sleep(max(0.0, started + begins_s - time.monotonic()))
                 began, cpu_s, traffic = time.monotonic(), process_cpu_s(follower.pid), harness.store.stats("follower")
                 task = (str(harness.checkout(0)), harness.run, written.count, harness.args.seconds)
-                written.merge(Checksum(*harness.call(_commit_steadily, task)))
+                written.merge(Checksum(*harness.call(commit_steadily, task)))
                 elapsed_s, memory = time.monotonic() - began, f"/proc/{follower.pid}/smaps_rollup"
                 harness.record.notes[phase] = {
                     "private_mb": kilobytes(memory, "Private_Clean", "Private_Dirty") * 1.024e-3,
@@ -64,7 +64,7 @@ def measure(harness: BenchHarness) -> None:
     churn.check_contents(harness, harness.checkout(1), seed, written)
 
 
-async def _commit_steadily(_: Link, task: tuple[str, str, int, int]) -> Checksum:
+async def commit_steadily(_: Link, task: tuple[str, str, int, int]) -> Checksum:
     checkout, run, first_rank, seconds = task
     rng, written, began = random.Random(run), Checksum(), time.monotonic()
     async with aio.open(checkout) as db:

@@ -4,6 +4,7 @@ With --faults, requests fail, and runners die or pause inside a job. The paused 
 """
 
 import argparse
+from statistics import median
 
 from bucketlog import JobDefinition, RunningJob
 from bucketlog_lab.bench import job_fleet
@@ -16,6 +17,7 @@ from bucketlog_lab.bench.trial import Members
 from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
 
+JOBS_A_COMMIT = 30_000
 STRUCK_ONE_IN = 20  # runners, for each of the two faults
 PAUSE_PAST_TTL_S = 10.0
 # Each applies to what the earlier ones let through, which makes 30% in all.
@@ -36,7 +38,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 async def direct(hand: Hand) -> list[str]:
-    return await hand.submit(range(hand.actor.options["jobs"]))
+    numbers = range(hand.actor.options["jobs"])
+    return [id for at in numbers[::JOBS_A_COMMIT] for id in await hand.submit(numbers[at : at + JOBS_A_COMMIT])]
 
 
 async def act(actor: Actor) -> None:
@@ -79,9 +82,17 @@ def report(results: Results) -> JobReport:
     options = results.options
     what = f"{options['jobs']:,} trivial jobs" + " in child processes" * options["children"]
     what += " with 30% of requests failing" * options["faults"]
-    report = JobReport(results, what, ["all_done_s", "starts", "jobs_done", "puts_a_job"])
+    report = JobReport(results, what, ["all_done_s", "cpu_a_job_s", "starts", "jobs_done", "puts_a_job"])
     seconds = report.all_ended_s - options["lead_in_s"]
     report.add("all done", f"{seconds:.1f} s from the call to submit until the submitter saw it", all_done_s=seconds)
+    each_s = sum(trace.cpu_s for trace in results.traces) / options["jobs"]
+    report.add("CPU a job", f"{1000 * each_s:.1f} ms of the members', without their children's", cpu_a_job_s=each_s)
+    if generations := [note.generation for note in report.notes["start"]]:
+        each = (max(generations) - min(generations) + 1) / options["jobs"]
+        report.add("commits", f"{each:.2f} a job, from the first claim to the last", commits_a_job=each)
+    if ends := [note.at - options["lead_in_s"] for note in report.notes["end"]]:
+        text = f"the first ended after {ends[0]:.1f} s, half after {median(ends):.1f} and the last after {ends[-1]:.1f}"
+        report.add("the jobs' code", text, first_end_s=ends[0], last_end_s=ends[-1])
     if options["faults"]:
         killed, paused = len(report.notes["kill"]), len(report.notes["pause"])
         report.add("struck", f"{killed} killed and {paused} paused, each inside a job", killed=killed, paused=paused)

@@ -39,8 +39,12 @@ def measure(harness: BenchHarness) -> None:
     newest = harness.call(_fill, (str(workspace), harness.args.jobs))
     harness.set_profile(timed=True)
     command, env = [str(harness.command), "-C", str(workspace)], isolated(harness.environ("engineer"))
+    # An installed package is compiled.
+    env |= {"PYTHONDONTWRITEBYTECODE": "", "PYTHONPYCACHEPREFIX": str(harness.scratch / "bytecode")}
     times = harness.record.notes["times"] = {name: list[float]() for name in (*LISTINGS, "runner")}
     (workspace / "bucketlog.toml").write_text('[jobs.hello]\ncommand = ["echo", "hello"]\n')
+    for compiling in ["job", "list", "--state", "running"], ["work", "--until-idle"]:
+        subprocess.run([*command, *compiling], env=env, capture_output=True, check=True)
     for _ in range(REPEATS):
         for name, options in LISTINGS.items():
             began = time.monotonic()

@@ -6,6 +6,7 @@ import asyncio
 from bucketlog import aio
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor, open_and_follow, stay_closed
+from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results, Write
@@ -43,6 +44,8 @@ def measure(harness: BenchHarness) -> None:
 def report(results: Results) -> Report:
     report = Report(results, f"one writer for {results.options['seconds']} s", ["requests_a_commit", "saved_p50_s"])
     closed_loop.add_rate(report, [0])
+    if setting := Setting.of(results):
+        report.add_floor("saved_p50_s", setting.profile.write.p50_s, "floor of the p50 {:.3f} s, one PUT")
     marks = results.lead.marks
     requests = marks["acted"].since(marks["start"]).requests() / max(1, len(results.saved))
     report.add("cost", f"{requests:.2f} requests a commit, polls and upkeep included", requests_a_commit=requests)

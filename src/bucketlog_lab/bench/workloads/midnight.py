@@ -26,24 +26,28 @@ def names(hand: Hand) -> list[str]:
     return [f"{hand.name}-{number}" for number in range(hand.actor.options["jobs"])]
 
 
+def defined(hand: Hand, slot: int) -> dict[str, JobDefinition]:
+    async def body(_: RunningJob) -> None:
+        await asyncio.sleep(hand.actor.options["job_s"])
+
+    at = datetime.fromtimestamp(slot, UTC)
+    schedule = f"{at.second} {at.minute} {at.hour} * * *"
+    return dict.fromkeys(names(hand), JobDefinition(function=hand.function(body), schedule=schedule))
+
+
 async def direct(hand: Hand) -> list[str]:
     bucket_time = hand.actor.now() + hand.actor.clock.epoch_s
     slot = math.ceil(bucket_time + hand.actor.options["notice_s"])
     hand.actor.trace.notes["midnight_s"] = hand.elapsed_s + slot - bucket_time
+    await hand.actor.db.apply(defined(hand, slot))
     await hand.post_notice(f"{hand.name}-midnight", slot)
     return [f"{name}@{datetime.fromtimestamp(slot, UTC):%Y-%m-%dT%H:%M:%SZ}" for name in names(hand)]
 
 
 async def act(actor: Actor) -> None:
     hand, definitions = Hand(actor), {}
-
-    async def body(_: RunningJob) -> None:
-        await asyncio.sleep(actor.options["job_s"])
-
     if hand.is_runner:
-        slot = datetime.fromtimestamp(await hand.wait_for_notice(f"{hand.name}-midnight"), UTC)
-        schedule = f"{slot.second} {slot.minute} {slot.hour} * * *"
-        definitions = dict.fromkeys(names(hand), JobDefinition(function=hand.function(body), schedule=schedule))
+        definitions = defined(hand, await hand.wait_for_notice(f"{hand.name}-midnight"))
     await hand.play(direct, definitions=definitions)
 
 

@@ -1,10 +1,17 @@
-"""The burst's writers and commits, kept up for a minute, with the rest of the fleet following."""
+"""The burst's writers and commits, kept up for a minute, with the rest of the fleet following.
+
+With `--rate` the loop is open: commits are called at random times, however many are still waiting.
+"""
 
 import argparse
+import asyncio
+import math
 from typing import Any
 
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.floors import crowd
+from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import evenly
 from bucketlog_lab.bench.records import Results
@@ -16,6 +23,7 @@ from bucketlog_lab.fleet.harness import count
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=60, writers=1400)
     parser.add_argument("--checkouts", type=count, help="processes, writers included (ten for seven writers)")
+    parser.add_argument("--rate", type=count, help="offer this many commits a second (each writer waits for its last)")
 
 
 def checkouts(options: dict[str, Any]) -> int:
@@ -26,8 +34,24 @@ def writers(options: dict[str, Any]) -> list[int]:
     return evenly(options["writers"], checkouts(options))
 
 
+async def offer(actor: Actor) -> None:
+    async def commit(due: float) -> None:
+        write = await actor.commit_typical()
+        write.called = min(write.called, due)  # or a process that is too busy to call would hide the wait
+
+    moment, rate = 0.0, actor.options["rate"] / actor.options["writers"]
+    async with asyncio.TaskGroup() as tasks:
+        while (moment := moment + actor.random.expovariate(rate)) < actor.options["seconds"]:
+            await actor.sleep_until(moment)
+            tasks.create_task(commit(actor.start + moment))
+
+
 async def act(actor: Actor) -> None:
-    if actor.index in writers(actor.options):
+    if actor.index not in writers(actor.options):
+        return
+    if actor.options["rate"]:
+        await offer(actor)
+    else:
         await actor.sleep_until(actor.random.uniform(0, START_SPREAD_S))
         await closed_loop.commit_typically(actor)
 
@@ -39,8 +63,16 @@ def measure(harness: BenchHarness) -> None:
 def report(results: Results) -> Report:
     options = results.options
     title = f"{options['writers']:,} writers among {checkouts(options):,} checkouts for {options['seconds']} s"
+    title += f", offering {options['rate']:,} commits a second" if options["rate"] else ""
     report = Report(results, title, ["saved_p99_s", "visible_p99_s", "commits_per_s"])
     closed_loop.add_rate(report, writers(options))
     report.add_visibility(results.writes)
+    if setting := Setting.of(results):
+        if not options["rate"]:
+            best = crowd.commits_per_s(setting, writers(options), START_SPREAD_S)
+            report.add_floor("commits_per_s", best, "ceiling {:,.0f}")
+        if (followed := setting.most_commits_followed_per_s()) < math.inf:
+            text = f"let every site follow up to {followed:,.0f} commits a second"
+            report.add("the links", text, links_commits_per_s=followed)
     report.add_costs_and_checks()
     return report

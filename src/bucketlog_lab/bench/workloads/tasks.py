@@ -5,6 +5,7 @@ import asyncio
 
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import race
 from bucketlog_lab.bench.records import Results
@@ -31,6 +32,8 @@ def report(results: Results) -> Report:
     tasks, seconds = results.options["tasks"], results.options["seconds"]
     report = Report(results, f"{tasks} tasks in one process for {seconds} s", ["saved_p99_s", "commits_per_s"])
     closed_loop.add_rate(report, [0])
+    if setting := Setting.of(results):
+        report.add_floor("commits_per_s", tasks / setting.profile.write.mean_s, "ceiling {:,.0f}, one PUT for all")
     race.add_rows(report, tasks)
     report.add_costs_and_checks()
     return report

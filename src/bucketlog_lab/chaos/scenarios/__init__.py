@@ -5,5 +5,6 @@ SCENARIOS = {
     "throttle": "a fleet runs jobs and takes locks while the store throttles",
     "pause": "holders are stopped past the 30-second TTL, then wake and go on writing",
     "herd": "checkouts catch up or restore together, through failures, kills, a rewind and a collection",
+    "commands": "scripts run commands beside a `follow` that takes them over, and is stopped and killed",
     "load": "peak load on one host or many, for faults that you inject from outside",
 }

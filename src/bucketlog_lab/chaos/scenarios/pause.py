@@ -39,7 +39,8 @@ def play(host: Host) -> None:
     host.store.set_profile("s3")
     victims = [slot for slot in host.slots.values() if slot.script is victim]
     _wait_for(host, victims, "holds")
-    _stop_while_writing(host, victims, names.HEAD)
+    for slot in victims:  # two that write at once keep a combiner standing, and neither swaps
+        _stop_while_writing(host, [slot], names.HEAD)
     with _crowd(host):
         _stop_while_writing(host, victims, names.INBOX)
     for slot in victims:
@@ -79,7 +80,8 @@ def _stop_while_writing(host: Host, victims: list[Slot], target: str) -> None:
     held = host.store.held()
     for slot in in_flight:
         host.store.add_fault(Fault("hold", method="PUT", prefix=f"{host.url}/{target}", client=client_of(slot.index)))
-    (host.scratch / f"write {target.strip('/')}").touch()
+    for slot in victims:
+        (host.scratch / f"write.{slot.index}").touch()
     _wait_for(host, victims, "tripped")
     host.store.wait_until_held(held + len(in_flight), _PATIENCE_S)
     for slot in in_flight:
@@ -122,7 +124,7 @@ async def victim(client: Client) -> None:
         await write()
         client.notice(f"holds.{client.member}").touch()
         if (target := place.split()[0]) in (names.HEAD, names.INBOX):
-            await client.wait_for_notice(f"write {target.strip('/')}")
+            await client.wait_for_notice(f"write.{client.member}")
             tripwire.target = target
             while tripwire.target and not client.stopping.is_set():
                 await _wait_for_route(client, posting=target == names.INBOX)

@@ -62,12 +62,16 @@ def damaged_disk(phase: FaultPhase) -> None:
     machine = member.machine if is_live else phase.fleet.replace_disk(member, member.machine, must_join=False)
     phase.stage.damaged.add(machine.name)
     phase.stage.note_trouble_on(machine, phase.plan.fault_phase_s)
-    # SQLite's own files are changed only while no process has them open.
+    # A state file that is cut short takes its copy back, which a process that lived through it would show.
     pattern = ".bucketlog/shelves/*/*" if is_live or rng.random() < 0.5 else ".bucketlog/state/*"
     if files := sorted(filter(Path.is_file, machine.path.glob(pattern))):
         path = rng.choice(files)
         data, how = bytearray(path.read_bytes()), rng.choice(("flipped", "flipped", "cut short", "deleted"))
         phase.stage.note(f"{path.relative_to(machine.world.folder)} is {how}")
+        for other in machine.world.machines.values():  # those that share a cache link to the same parts
+            if how != "deleted" and any(map(path.samefile, other.path.glob(f".bucketlog/shelves/*/{path.name}"))):
+                phase.stage.damaged.add(other.name)
+                phase.stage.note_trouble_on(other, phase.plan.fault_phase_s)
         place = rng.random()
         if how == "deleted" or not data:
             path.unlink()

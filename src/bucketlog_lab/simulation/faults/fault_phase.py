@@ -88,6 +88,20 @@ class FaultPhase:
         nodes = self.member().live_nodes()
         return self.rng.choice(nodes).name if nodes and self.rng.random() < 0.6 else None
 
+    def live_nodes(self) -> list[Node]:
+        return [node for member in self.fleet.members for node in member.live_nodes()]
+
+    def some_holder(self) -> Node | None:
+        """Of a lock or a job."""
+        holders = [node for node in self.live_nodes() if self.stage.grants_held[node.name]]
+        return self.rng.choice(holders) if holders else None
+
+    def aim_at_a_holder(self, method: str, prefix: str, strike: Callable[[Node], None]) -> None:
+        def strike_or_wait(node: Node) -> None:
+            strike(node) if self.stage.grants_held[node.name] else self.aim_at_a_holder(method, prefix, strike)
+
+        self.at_request.append((method, prefix, strike_or_wait))
+
     def sometime(self, strike: Callable[[Node], None]) -> None:
         """At any await, or around the requests that matter most."""
         if self.rng.random() < 0.5:

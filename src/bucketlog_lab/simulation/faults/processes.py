@@ -31,6 +31,13 @@ def freeze(phase: FaultPhase) -> None:
     phase.sometime(strike)
 
 
+def oust_a_holder(phase: FaultPhase) -> None:
+    """It is stopped between two writes, for just long enough that it wakes while its successor is at work."""
+    if (node := phase.some_holder()) and not any(each.paused for each in phase.live_nodes()):
+        seconds = phase.rng.uniform(5, 8)
+        phase.freeze(node.machine, seconds) if phase.rng.random() < 0.5 else phase.pause(node, seconds)
+
+
 def reboot(phase: FaultPhase) -> None:
     (machine := phase.member().machine).reboot()
     phase.stage.note(f"{machine.name} reboots")

@@ -1,12 +1,15 @@
 """What goes wrong with the bucket, and with writers just as they use it."""
 
 from bucketlog.protocol import names
+from bucketlog_lab.simulation.environment import EPOCH_S
 from bucketlog_lab.simulation.faults.fault_phase import PREFIXES, FaultPhase
+from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.request_faults import KINDS, Fault
 from bucketlog_lab.simulation.world import Node
 
 # A bucket that ignores conditions breaks what every promise assumes: `init` and `join` refuse it.
-_STORE_FAULTS = [kind for kind in KINDS if not kind.startswith("ignore_") and kind != "wrong_date"]
+_FALSE_READS = {"stuck_bit": "GET", "false_end": "LIST", "garbled_key": "LIST"}
+_STORE_FAULTS = [kind for kind in KINDS if not kind.startswith("ignore_") and kind not in ("wrong_date", *_FALSE_READS)]
 _DOUBTFUL_WRITES = ("lost_reply", "applied_500", "resent", "hang_reply", "late_write", "hold", "hold_reply", "latency")
 _CUT_OFF = ("outage", "hang", "slow_down", "missing", "denied")
 
@@ -18,6 +21,13 @@ def store_fault(phase: FaultPhase) -> None:
         phase.inject(kind, "LIST", "", None, 0.7)
     else:
         phase.inject(kind, method, rng.choice(PREFIXES), phase.some_client(), rng.choice((0.2, 0.6, 1)))
+
+
+def false_reads(phase: FaultPhase) -> None:
+    """They look like answers, and asking again may bring the same."""
+    kind, method = phase.rng.choice(list(_FALSE_READS.items()))
+    prefix = phase.rng.choice(("", "lineages/", *PREFIXES))
+    phase.inject(kind, method, prefix, phase.some_client(), phase.rng.choice((0.5, 1)))
 
 
 def doubtful_writes(phase: FaultPhase) -> None:
@@ -41,9 +51,30 @@ def whole_outage(phase: FaultPhase) -> None:
 
 def slow_downloads(phase: FaultPhase) -> None:
     """A runner's restore takes longer than a lease lasts, while its small requests go through. It may cost no job."""
-    client, seconds = phase.some_client(), phase.rng.uniform(3, 8)
-    fault = Fault("drip_body", "GET", "lineages/", client, seconds=seconds, when=lambda key: "/parts/" in key)
-    phase.inject_harmless(fault, phase.rng.uniform(3, 12))
+    if holder := phase.some_holder():
+        seconds = phase.rng.choice((4, 12, 12)) * phase.rng.uniform(0.8, 1.2)
+        fault = Fault("drip_body", "GET", "lineages/", holder.name, seconds=seconds, when=lambda key: "/parts/" in key)
+        phase.inject_harmless(fault, phase.rng.uniform(3, 12))
+
+
+def slow_polls(phase: FaultPhase) -> None:
+    """Each brings the truth of some seconds ago."""
+    phase.inject("slow_reply", "GET", names.HEAD, phase.some_client(), 1)
+
+
+def hang_on_the_minute(phase: FaultPhase) -> None:
+    """One runner's submission of a slot hangs, another steps in, and then the first tries again."""
+    client = phase.some_client()
+    hang = phase.bucket.inject("hang", "PUT", client=client, when=lambda _: (EPOCH_S + true_time()) % 60 < 3)
+    phase.for_a_while(repr(hang), lambda: phase.bucket.heal(hang), 120)
+
+
+def full_link(phase: FaultPhase) -> None:
+    """The log comes late while small requests pass it, so writers are told their verdicts ahead of their copies."""
+    seconds = phase.rng.uniform(0.5, 3)
+    fault = phase.bucket.inject("drip_body", "GET", "", client=phase.some_client(), seconds=seconds, spared_bytes=512)
+    fault.when = lambda key: not key.startswith(names.INBOX)
+    phase.for_a_while(repr(fault), lambda: phase.bucket.heal(fault), phase.rng.uniform(3, 12))
 
 
 def doubtful_write_then_cut_off(phase: FaultPhase) -> None:
@@ -64,7 +95,7 @@ def slow_heartbeat_then_cut_off(phase: FaultPhase) -> None:
         outage = phase.bucket.inject("outage", None, "leases/", client=node.name)
         phase.for_a_while(repr(outage), lambda: phase.bucket.heal(outage), phase.rng.uniform(2, 8))
 
-    phase.at_request.append(("PUT", "leases/", strike))
+    phase.aim_at_a_holder("PUT", "leases/", strike)
 
 
 def unreadable_heartbeats(phase: FaultPhase) -> None:
@@ -75,9 +106,6 @@ def stall_a_holder(phase: FaultPhase) -> None:
     """For longer than its TTL, just as it sends a write: the write or the whole process, with its clock or not."""
 
     def strike(node: Node) -> None:
-        if not phase.stage.grants_held[node.name]:
-            phase.at_request.append(aim)
-            return
         seconds, how = phase.rng.uniform(4, 10), phase.rng.choice(("write", "process", "machine"))
         hold = phase.bucket.inject("hold", "PUT", client=node.name, count=1)
         phase.for_a_while(f"{node.name}'s write waits", lambda: phase.bucket.heal(hold), seconds)
@@ -86,7 +114,7 @@ def stall_a_holder(phase: FaultPhase) -> None:
         elif how == "process":
             phase.pause(node, seconds)
 
-    phase.at_request.append(aim := ("PUT", phase.rng.choice(("head", "inbox/", "")), strike))
+    phase.aim_at_a_holder("PUT", phase.rng.choice(("head", "inbox/", "")), strike)
 
 
 def echoed_posts(phase: FaultPhase) -> None:
@@ -102,14 +130,28 @@ def echoed_posts(phase: FaultPhase) -> None:
     phase.at_request.append(("LIST", names.INBOX, strike))
 
 
+def garbled_names(phase: FaultPhase) -> None:
+    """For some listings, new posts lie under names that are cut short or have one wrong character."""
+    known, rng = set(phase.bucket.keys(names.INBOX)), phase.rng
+
+    def strike(node: Node) -> None:
+        for key in phase.bucket.keys(names.INBOX):
+            if len(key) > names.POST_STEM + 1 and key not in known:  # another such fault may have cut it to its dot
+                at = rng.randrange(names.POST_STEM + 1, len(key))
+                known.add(garbled := key[:at] + rng.choice("aZ09") + key[at + 1 :] * (rng.random() < 0.9))
+                phase.bucket.objects[garbled] = phase.bucket.objects.pop(key)
+
+    phase.at_request += [("LIST", names.INBOX, strike)] * 40
+
+
 def bell_trouble(phase: FaultPhase) -> None:
     kind, method = phase.rng.choice(_STORE_FAULTS), phase.rng.choice((None, "GET", "PUT"))
     phase.inject(kind, method, names.BELL, phase.some_client(), phase.rng.choice((0.5, 1)))
 
 
 def unsent_posts(phase: FaultPhase) -> None:
-    """A post certainly never left, but the ring that copies it did."""
-    phase.inject("unsent", "PUT", names.inbox_shard(0), phase.some_client(), 0.7)
+    """A request certainly never left, but the ring that copies it did, or an earlier post or swap of its write."""
+    phase.inject("unsent", "PUT", phase.rng.choice((names.inbox_shard(0), "")), phase.some_client(), 0.7)
 
 
 def echoed_rings(phase: FaultPhase) -> None:
@@ -141,10 +183,19 @@ def stall_the_combiner(phase: FaultPhase) -> None:
     """Another takes over, and for a while there are two."""
 
     def strike(node: Node) -> None:
-        seconds, how = phase.rng.uniform(0.5, 4), phase.rng.choice(("pause", "slow", "deaf", "crash"))
+        seconds, how = phase.rng.uniform(0.5, 4), phase.rng.choice(("pause", "slow", "deaf", "crash", "starve"))
         if how == "pause":
             phase.hold_request(node, seconds)
             phase.pause(node, seconds)
+        elif how == "starve":
+            pauses = iter(range(6))
+
+            def stall() -> None:
+                if node in phase.live_nodes() and next(pauses, None) is not None:
+                    phase.pause(node, 0.2)
+                    phase.for_a_while(f"{node.name} is starved", stall, 0.21)
+
+            stall()
         elif how == "crash":
             phase.stage.note(f"{node.name} crashes")
             node.crash()

@@ -20,7 +20,7 @@ class Request(Struct):
     body: bytes
     arrived_at: float  # monotonic time of the first byte
     head_bytes: int = 0
-    opens_connection: bool = False
+    ordinal: int = 0  # among its connection's requests, from 1
 
     # Filled in by `address`.
     path: str = ""

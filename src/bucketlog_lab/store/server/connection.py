@@ -45,7 +45,7 @@ class Connection(asyncio.Protocol):
         self._task: asyncio.Task[None] | None = None
         self._wakeup: asyncio.Future[None] | None = None
         self._receiving = False
-        self._is_new = True
+        self._requests = 0
         self._received_bytes = 0
         self._allowed_bytes = MAX_HEADER_BYTES
 
@@ -53,6 +53,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(0)
         self._open_connections.add(self)
+        self.opened_at = time.monotonic()
 
     def connection_lost(self, error: Exception | None) -> None:
         # A request still being carried out keeps the connection, and so its task, alive.
@@ -75,8 +76,8 @@ class Connection(asyncio.Protocol):
     def on_message_begin(self) -> None:
         self.idle_since = None
         self._receiving = True
-        self._request = Request("", b"", {}, b"", time.monotonic(), opens_connection=self._is_new)
-        self._is_new = False
+        self._requests += 1
+        self._request = Request("", b"", {}, b"", time.monotonic(), ordinal=self._requests)
         self._chunks: list[bytes] = []
 
     def on_url(self, fragment: bytes) -> None:

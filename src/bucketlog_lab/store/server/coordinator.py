@@ -147,7 +147,7 @@ class Coordinator:
                 return [int(self._tallies.slot(number).fired.total()) for number in self._faults]
             case "held":
                 return sum(await self._ask_workers(name))
-            case "stats" | "lags":
+            case "stats" | "lags" | "clients":
                 client = msgspec.json.decode(body, type=str | None)
                 return [row for rows in await self._ask_workers(name, client) for row in rows]
             case "release" | "reset_stats":

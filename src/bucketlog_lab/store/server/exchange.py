@@ -1,6 +1,7 @@
 """The life of one request: the way in, the effect, and the way out, with the faults that can strike at each."""
 
 import asyncio
+import math
 import time
 from collections.abc import Container
 from typing import Final
@@ -46,6 +47,8 @@ class Exchange:
         self._bytes_per_s = self._profile.connection_bytes_per_s if self._profile else None
         self._faults: list[Armed] = []
         self._way_out_s = 0.0
+        self._finishing_s = 0.0  # the store's own part of the way out
+        self._handshake_bytes = 0
         self._wire_out: Wire | None = None
         self._effect_at = request.arrived_at
 
@@ -65,15 +68,25 @@ class Exchange:
         """Half of each latency comes before the effect, and the other half after it."""
         request, size = self._request, self._request.head_bytes + len(self._request.body)
         if self._profile:
-            self._way_out_s = self._injector.latency_s(self._profile, request) / 2
+            self._way_out_s = self._finishing_s = self._injector.latency_s(self._profile, request) / 2
             self._effect_at += size / self._profile.connection_bytes_per_s
         if route := self._injector.routes.get(site_of(request.client)):
             self._effect_at = max(self._effect_at, await route.up.carry(size, request.arrived_at))
-            self._effect_at += route.round_trip_s if request.opens_connection else 0.0  # the handshake
             self._way_out_s += route.round_trip_s / 2
             self._wire_out = route.down
+        if request.ordinal == 1:  # a connection that was opened ahead has had some of that time already
+            handshakes_s = (route.round_trip_s if route else 0.0) + await self._tls_handshake_s()
+            self._effect_at += max(0.0, self._connection.opened_at + handshakes_s - request.arrived_at)
         self._effect_at += self._way_out_s
         await sleep_until(self._effect_at)
+
+    async def _tls_handshake_s(self) -> float:
+        if not (tls := self._profile and self._profile.tls):
+            return 0.0
+        link, began_at = self._injector.settings.links.get(site_of(self._request.client)), self._request.arrived_at
+        carried_at = await self._wire_out.carry(tls.bytes_out, began_at) if self._wire_out else began_at
+        self._handshake_bytes = tls.bytes_out
+        return carried_at - began_at + tls.seconds + (link.round_trip_s if link else 0.0)
 
     async def _check(self) -> None:
         request = self._request
@@ -88,10 +101,19 @@ class Exchange:
             name_deleted_keys(request)
 
     async def _take_effect(self) -> Reply:
-        if self._profile and not self._injector.admit(self._profile, self._request):
+        request, busy_keys = self._request, self._injector.busy_keys
+        if self._profile and not self._injector.admit(self._profile, request):
             return S3Error("SlowDown").reply()
-        self._request.now = self._injector.now()
-        return await perform(self._objects, self._request)
+        request.now = self._injector.date()
+        reply = await perform(self._objects, request)
+        if self._profile and self._profile.overlaps_conflict and _is_conditional_put(request):
+            if reply.status == 200:
+                busy_keys.occupy(request.key, self._effect_at + self._finishing_s)
+            elif reply.status == 412:
+                await sleep_until(self._effect_at + self._finishing_s)  # for the winner's worker to have said so
+                if busy_keys.is_busy(request.key, self._effect_at - self._finishing_s):
+                    return S3Error("ConditionalRequestConflict").reply()
+        return reply
 
     async def _take_effect_among_faults(self) -> Reply | None:
         """None if the connection was given up without a reply."""
@@ -141,8 +163,7 @@ class Exchange:
         for armed in self._faults:
             while armed.fault.kind == "stall_key" and request.key in armed.occupied:
                 await asyncio.sleep(0.01)
-        is_conditional = "if-match" in request.headers or "if-none-match" in request.headers
-        kinds = ("overlap", "stall_key") if is_conditional else ("stall_key",)
+        kinds = ("overlap", "stall_key") if _is_conditional_put(request) else ("stall_key",)
         if request.kind != "PUT" or not (armed_now := self._strike(kinds)):
             return None
         rivals = armed_now.occupied.setdefault(request.key, [])
@@ -199,9 +220,12 @@ class Exchange:
         if self._way_out_s:
             # The store's own work, such as the sync, is part of the latency drawn and not added to it.
             await sleep_until(self._effect_at + self._way_out_s)
-        self._meter.count(self._request, reply.status, len(self._connection.head_of(reply)) + len(reply.body))
+        if is_last := self._profile and self._request.ordinal >= (self._profile.requests_a_connection or math.inf):
+            reply.headers += "Connection: close\r\n"
+        size = self._handshake_bytes + len(self._connection.head_of(reply)) + len(reply.body)
+        self._meter.count(self._request, reply.status, size)
         await self._connection.send(reply, self._bytes_per_s, self._wire_out)
-        if damage and damage.fault.kind == "cut_body":
+        if is_last or (damage and damage.fault.kind == "cut_body"):
             self._connection.close()
 
     def _damage(self, reply: Reply, armed: Armed) -> None:
@@ -217,3 +241,7 @@ class Exchange:
 
     def _strike(self, kinds: Container[str]) -> Armed | None:
         return self._injector.strike(self._faults, kinds, self._request)
+
+
+def _is_conditional_put(request: Request) -> bool:
+    return request.kind == "PUT" and ("if-match" in request.headers or "if-none-match" in request.headers)

@@ -1,6 +1,7 @@
 """Decide which faults strike a request, and how long the profile makes it take."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Container
@@ -74,6 +75,7 @@ class Injector:
         self.profile: Profile | None = None
         self.armed: dict[int, Armed] = {}
         self.routes: dict[str, Route] = {}  # by site
+        self.busy_keys = tallies.busy_keys
         self._tallies = tallies
         self._worker = worker
         self._read_limit = tallies.slot(READ_LIMIT_SLOT, worker)
@@ -90,6 +92,7 @@ class Injector:
         self.routes = {
             site: Route(link.round_trip_s, Wire(next(slots), link.bytes_per_s), Wire(next(slots), link.bytes_per_s))
             for site, link in settings.links.items()
+            if not link.is_real
         }
         before = self.armed
         self.armed = {
@@ -103,6 +106,10 @@ class Injector:
 
     def now(self) -> float:
         return time.time() + self.settings.clock_offset_s
+
+    def date(self) -> int:
+        """S3 rounds its dates up, and so does a store with a profile. Other servers round down."""
+        return math.ceil(self.now()) if self.settings.profile else int(self.now())
 
     def aimed_at(self, request: Request) -> list[Armed]:
         return [armed for armed in self.armed.values() if armed.aims_at(request)]

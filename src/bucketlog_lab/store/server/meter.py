@@ -28,6 +28,10 @@ class Meter:
             if client in (None, name)
         ).rows
 
+    def requests_by_client(self) -> list[tuple[str, int]]:
+        """A client may come more than once."""
+        return [(client, counts[0]) for (client, _, _), counts in self._counts.items()]
+
     def clear(self) -> None:
         self._counts.clear()
         self.lags_ms.clear()

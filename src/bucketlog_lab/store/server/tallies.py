@@ -1,4 +1,4 @@
-"""Counters in memory shared by the workers, for rate limits, sites' links and counting a fault's strikes.
+"""Counters in memory shared by the workers, for rate limits, sites' links, busy keys and a fault's strikes.
 
 Each worker adds only to its own cell and reads the sum, so the busy paths take no lock. On a crowded machine a
 lock's holder is often descheduled, and would stall every other worker.
@@ -12,6 +12,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Final
 
+from xxhash import xxh3_64_intdigest
+
 from bucketlog_lab.store.settings import MAX_LINKS
 
 SLOTS: Final = 4096
@@ -19,6 +21,7 @@ READ_LIMIT_SLOT: Final = 0
 WRITE_LIMIT_SLOT: Final = 1
 LINK_SLOTS: Final = range(2, 2 + 2 * MAX_LINKS)  # one for each direction
 FAULT_SLOTS: Final = range(LINK_SLOTS.stop, SLOTS)
+BUSY_KEYS: Final = 1 << 14
 BURST_S: Final = 0.2  # an idle rate limit saves up this much of its rate
 
 
@@ -68,10 +71,30 @@ class Slot:
         return begins_at + seconds
 
 
+class BusyKeys:
+    """Until when each key is being written. Keys that share a place forget each other."""
+
+    def __init__(self) -> None:
+        self._cells = memoryview(mmap.mmap(-1, BUSY_KEYS * 2 * 8)).cast("d")
+
+    def occupy(self, key: str, until: float) -> None:
+        place, mark = self._place_of(key)
+        self._cells[place], self._cells[place + 1] = mark, until
+
+    def is_busy(self, key: str, moment: float) -> bool:
+        place, mark = self._place_of(key)
+        return self._cells[place] == mark and moment < self._cells[place + 1]
+
+    def _place_of(self, key: str) -> tuple[int, float]:
+        mark, place = divmod(xxh3_64_intdigest(key.encode()), BUSY_KEYS)
+        return 2 * place, float(mark)
+
+
 class Tallies:
     """Made before the workers are forked."""
 
     def __init__(self, workers: int) -> None:
+        self.busy_keys = BusyKeys()
         self._workers = workers
         self._slot_cells = 3 * workers + 1
         self._cells = memoryview(mmap.mmap(-1, SLOTS * self._slot_cells * 8)).cast("d")

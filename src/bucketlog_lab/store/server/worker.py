@@ -55,7 +55,7 @@ class Worker:
     def _accept_all(self, listener: socket.socket) -> None:
         """All at once, or under load a crowd would wait through many turns of the loop."""
         loop = asyncio.get_running_loop()
-        connect = partial(Connection, self._answer, self._injector.now, self._connections)
+        connect = partial(Connection, self._answer, self._injector.date, self._connections)
         while True:
             try:
                 accepted, _ = listener.accept()
@@ -106,6 +106,8 @@ class Worker:
                 self._ordered.set()
             case "stats":
                 result = self._meter.rows(argument)
+            case "clients":
+                result = self._meter.requests_by_client()
             case "lags":
                 result = list(self._meter.lags_ms.items())
             case "reset_stats":
@@ -118,7 +120,10 @@ class Worker:
         respond(result)
 
     def _close_idle_connections(self) -> None:
-        if (idle_close_s := self._injector.settings.idle_close_s) is None:
+        idle_close_s, profile = self._injector.settings.idle_close_s, self._injector.profile
+        if idle_close_s is None and profile:
+            idle_close_s = profile.idle_close_s
+        if idle_close_s is None:
             return
         cutoff = time.monotonic() - idle_close_s
         for connection in list(self._connections):

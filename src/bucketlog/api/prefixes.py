@@ -1,0 +1,54 @@
+"""Deleting a prefix that may hold more than one commit can."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from bucketlog.api.results import Saved
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Error, Unfinished
+from bucketlog.protocol import documents
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Writes, prefix_end
+
+_BYTES_BESIDE_A_KEY = 16
+_STEPS_IN_A_FULL_COMMIT = 4  # others wait while one lands
+
+
+async def delete_in_steps(
+    checkout: Checkout,
+    save: Callable[[Request], Awaitable[Saved]],
+    whole: Request,
+    on_step: Callable[[Saved], object] | None,
+) -> Saved:
+    """The last step is `whole` itself, so that it also takes whatever was written behind the earlier ones."""
+    [prefix] = whole.prefixes
+    start, deleted = prefix, 0
+    try:
+        while keys := await checkout.read(partial(_next_step, start, prefix_end(prefix), start == prefix), 0):
+            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
+            start, deleted = keys[-1] + b"\0", deleted + len(keys)
+            if on_step:
+                on_step(replace(saved, deleted=deleted))
+        saved = await save(whole)
+    except Error as error:
+        if not deleted:
+            raise
+        stopped = f"It deleted {deleted:,} records, and then stopped ({type(error).__name__})."
+        raise Unfinished(f"{stopped} Run it again to finish.") from error
+    return replace(saved, deleted=deleted + (saved.deleted or 0))
+
+
+def _next_step(start: bytes, end: bytes, is_first: bool, view: LocalView) -> list[bytes]:
+    """No keys, if one commit can take all that are left."""
+    step: list[bytes] = []
+    count = size = 0
+    for keys, _, _ in view.batches(start, end):
+        count, size = count + len(keys), size + sum(map(len, keys)) + _BYTES_BESIDE_A_KEY * len(keys)
+        commits = max(count / documents.MAX_COMMIT_RECORDS, size / documents.MAX_COMMIT_BYTES)
+        if commits <= 1 / _STEPS_IN_A_FULL_COMMIT or not step:
+            step += keys
+        elif commits > 1 or not is_first:
+            return step
+    return []

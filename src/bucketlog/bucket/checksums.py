@@ -1,0 +1,58 @@
+"""Checksums that tell a damaged object from a garbled read of a sound one: the server's, and ours inside JSON."""
+
+import hashlib
+import re
+import zlib
+from base64 import b64encode
+from collections.abc import Callable, Mapping
+from functools import cache
+
+from xxhash import xxh3_64_hexdigest
+
+_ALL_ONES = (1 << 64) - 1
+_NVME_POLYNOMIAL = 0x9A6C9329AC4BC9B5  # reflected
+_LAST_FIELD = re.compile(rb',"checksum":"[0-9a-f]{16}"}\Z')
+
+
+def with_checksum(json_object: bytes) -> bytes:
+    """With a last field that covers the bytes before it."""
+    covered = json_object.removesuffix(b"}")
+    return covered + b',"checksum":"%s"}' % xxh3_64_hexdigest(covered).encode()
+
+
+def checked_json(data: bytes) -> bytes | None:
+    """What `with_checksum` was given. None if there is no such field, or it does not hold."""
+    bare = _LAST_FIELD.sub(b"}", data)
+    return bare if with_checksum(bare) == data else None
+
+
+def is_etag_of(body: bytes, etag: str) -> bool:
+    """False proves nothing: under KMS, or after an upload in parts, an ETag is not the MD5."""
+    return etag == f'"{hashlib.md5(body, usedforsecurity=False).hexdigest()}"'
+
+
+def has_checksum_of(body: bytes, headers: Mapping[bytes, bytes]) -> bool:
+    """Slow for CRC-64, which S3 gives every object that came with no other."""
+    return any(headers[name] == b64encode(digest(body)) for name, digest in _DIGESTS.items() if name in headers)
+
+
+@cache
+def _crc64_table() -> list[int]:
+    table = list(range(256))
+    for _ in range(8):
+        table = [crc >> 1 ^ _NVME_POLYNOMIAL * (crc & 1) for crc in table]
+    return table
+
+
+def _crc64_nvme(body: bytes) -> bytes:
+    crc, table = _ALL_ONES, _crc64_table()
+    for byte in body:
+        crc = table[crc & 0xFF ^ byte] ^ crc >> 8
+    return (crc ^ _ALL_ONES).to_bytes(8)
+
+
+_DIGESTS: dict[bytes, Callable[[bytes], bytes]] = {
+    b"x-amz-checksum-crc64nvme": _crc64_nvme,
+    b"x-amz-checksum-crc32": lambda body: zlib.crc32(body).to_bytes(4),
+    b"x-amz-checksum-sha256": lambda body: hashlib.sha256(body).digest(),
+}

@@ -1,0 +1,97 @@
+"""Runs another process's command in this one's open checkout. `bucketlog.handoff` says why that is safe."""
+
+import asyncio
+from argparse import Namespace
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+from bucketlog.api.database import AsyncDatabase
+from bucketlog.api.results import Saved
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.checkout import Checkout, Fence, witnessed_by
+from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
+from bucketlog.cli.parsing import parse
+from bucketlog.cli.session import HOSTS_SHARE, Session
+from bucketlog.errors import Conflict
+from bucketlog.handoff.host import Guest
+from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
+from bucketlog.leases.fences import inherited_fences
+from bucketlog.local.folder import open_folder
+
+
+class _Declined(Exception):
+    """The caller is to run it."""
+
+
+async def serve(checkout: Checkout, guest: Guest) -> None:
+    request = guest.request
+    command, args = parse(request.words, request.environ)
+    is_long = getattr(args, "prefix", False) or getattr(args, "at", None) is not None
+    if command.name not in COMMANDS or is_long or args.verbose:
+        raise _Declined
+    folder, membership = open_folder(Path(request.cwd, args.directory), request.environ, request.cwd)
+    if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.bucket.url, checkout.store_id.hex()):
+        raise _Declined
+    if not (isinstance(checkout.bucket, S3Bucket) and checkout.bucket.has_current_keys()):
+        raise _Declined
+    session = _GuestSession(args, checkout, guest)
+    try:
+        with witnessed_by(guest.tell_write_id):
+            async with asyncio.timeout(HOSTS_SHARE * session.timeout_s):
+                code = await command.handler().run(session) or 0
+    except Conflict as error:  # an answer, where any other error may be this process's own
+        code = session.console.failure(error)
+    await guest.exit(code)
+
+
+class _GuestConsole(Console):
+    def __init__(self, args: Namespace, guest: Guest) -> None:
+        super().__init__(args.json, args.quiet)
+        self._guest = guest
+
+    def is_terminal(self, stream: int) -> bool:
+        return str(stream) in self._guest.request.terminals
+
+    def read(self, most_bytes: int) -> bytes:
+        if self._guest.request.input is not None:
+            return self._guest.request.input
+        if not self.is_terminal(STDIN):
+            self._guest.tell(WANTS_INPUT)
+        raise _Declined
+
+    def write(self, data: bytes) -> None:
+        self._guest.print(STDOUT, data)
+
+    def _tell(self, data: bytes) -> None:
+        self._guest.print(STDERR, data)
+
+
+class _GuestDatabase(AsyncDatabase):
+    """Its writes are under the caller's leases, and under none of this process's."""
+
+    def __init__(self, checkout: Checkout, max_staleness: float | None, guest: Guest) -> None:
+        super().__init__(checkout, max_staleness, False, Path(guest.request.cwd))
+        self._stop_watching()  # the checkout is not its to close
+        self._environ = guest.request.environ
+
+    def _fences(self) -> Sequence[Fence]:
+        return inherited_fences(self._checkout, self._environ)
+
+    async def commit(self, **changes: Any) -> Saved:
+        if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results
+            raise _Declined
+        return await super().commit(**changes)
+
+
+class _GuestSession(Session):
+    def __init__(self, args: Namespace, checkout: Checkout, guest: Guest) -> None:
+        super().__init__(args, _GuestConsole(args, guest))
+        self._db = _GuestDatabase(checkout, None if self.is_offline else 0, guest)
+
+    @asynccontextmanager
+    async def open(self, **_: object) -> AsyncIterator[AsyncDatabase]:
+        yield self._db
+
+    open_to_write = open

@@ -1,0 +1,45 @@
+"""Reads the bucket's clock closely, so that a slot starts promptly and yet never early.
+
+A reply's date is rounded to the second, either way. Polls through one second find when it ticks over, which is enough
+on S3, since that rounds up. Servers that round down list the time of a write exactly, so a fresh one bounds theirs.
+"""
+
+import asyncio
+from typing import Final
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.checkout import Checkout
+from bucketlog.protocol.names import HEAD, PROBES
+from bucketlog.tasks import run_all
+
+_PROBE: Final = PROBES + "0" * 24  # named as any other, which collection deletes
+_POLL_S: Final = 0.08
+
+
+async def check_clock(checkout: Checkout) -> None:
+    """Nothing is tried again: a failure only makes the slot up to a second or two late."""
+    await run_all([_find_tick(checkout), _stamp(checkout)])
+
+
+async def _find_tick(checkout: Checkout) -> None:
+    until = checkout.env.now() + 1 + _POLL_S
+    while checkout.env.now() < until and await checkout.poll():
+        await asyncio.sleep(_POLL_S)
+
+
+async def _stamp(checkout: Checkout) -> None:
+    client = checkout.client
+    if _exact_time(await client.look_up(HEAD)):
+        old = await client.look_up(_PROBE)
+        replaces = old.etag if isinstance(old, Listed) else CREATE
+        await client.bucket.put(
+            _PROBE, checkout.env.random.randbytes(8), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S
+        )
+        if stamp := _exact_time(await client.look_up(_PROBE)):
+            client.clock.note_stamp(stamp)
+
+
+def _exact_time(entry: object) -> float | None:
+    """A whole second may have been rounded."""
+    return entry.modified if isinstance(entry, Listed) and not entry.modified.is_integer() else None

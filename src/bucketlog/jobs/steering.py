@@ -1,0 +1,150 @@
+"""What definitions may change in the store, which holds each name's schedule, limit and queue for the whole fleet.
+
+`apply` may change all three. A runner may be on any branch, so it only tightens a limit, and gives a queue to a name
+that has none.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any, Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.jobs import holds, keys, ledger, limits, routes, submit
+from bucketlog.jobs.definitions import JobDefinition, difference_warning
+from bucketlog.jobs.holds import limit_of
+from bucketlog.jobs.model import DEFAULT_QUEUE
+from bucketlog.jobs.queues import Survey
+from bucketlog.jobs.schedule_changes import Action, Planner
+from bucketlog.leases.fences import ambient_fences
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import prefix_end
+
+Definitions = Mapping[str, JobDefinition]
+Setting = Literal["schedule", "limit", "queue"]
+
+
+class Limit(Struct, frozen=True):
+    """How many jobs of one name run at once, for each value of the argument `by`."""
+
+    most: int
+    by: str | None = None
+    priority: int = 0  # the definition's
+
+
+class SettingChange(Struct, frozen=True):
+    """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
+
+    `before` and `after` are each a `Schedule`, a `Limit` or a queue's name, or None if there is none.
+    """
+
+    name: str
+    setting: Setting
+    action: Action
+    before: Any
+    after: Any
+
+
+_Planned = tuple[SettingChange | None, Request | None]
+
+
+async def apply(checkout: Checkout, jobs: Definitions, prune: bool, dry_run: bool) -> list[SettingChange]:
+    """All in one commit. Names with no limit, no schedule and the default queue are left out of the answer."""
+    await submit.learn_time(checkout)
+    changes: list[SettingChange] = []
+
+    def plan(view: LocalView) -> Request | None:
+        planned = [
+            *_applying_schedules(Planner(checkout, view), jobs, prune),
+            *_applying_limits(view, jobs, prune),
+            *_applying_queues(view, jobs, prune),
+        ]
+        changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
+        request = ledger.in_one_commit([request for _, request in planned], "apply definitions")
+        return None if dry_run else request
+
+    if await checkout.update(plan, ambient_fences(checkout)):
+        for change in changes:
+            if change.setting == "limit" and change.action in ("added", "changed"):
+                await limits.enforce(checkout, change.name)
+    return changes
+
+
+async def introduce(checkout: Checkout, jobs: Definitions, served: Collection[str]) -> list[str]:
+    """Make the changes that a runner may. Gives a warning for each way in which it differed from the store."""
+    tightened: dict[str, holds.Limit | None] = {}  # with the limits before
+
+    def plan(view: LocalView) -> Request | None:
+        survey, requests = Survey(view, 0), []
+        tightened.clear()
+        for name, job in jobs.items():
+            own, stored = _limit_in(job), limit_of(view, name)
+            if own and (stored is None or _is_tighter(own, stored)):
+                tightened[name] = stored
+                requests.append(limits.setting(name, replace(own, priority=(stored or own).priority), view))
+            if not routes.queue_of(view, name) and routes.speaks_for(job.queue, served):
+                known = routes.queue_of(view, name, survey.capabilities.values())
+                requests.append(routes.setting(view, name, known or job.queue))
+        return ledger.in_one_commit(requests, "introduce a runner's definitions")
+
+    def differences(view: LocalView) -> list[str]:
+        differing = {
+            "limit": [name for name, job in jobs.items() if _limit_in(job) != limit_of(view, name)],
+            "queue": [name for name, job in jobs.items() if routes.queue_of(view, name) not in (None, job.queue)],
+        }
+        return [difference_warning(setting, names) for setting, names in differing.items() if names]
+
+    await checkout.update(plan, max_staleness_s=checkout.timeout_s)
+    for name in tightened:
+        await limits.enforce(checkout, name)
+    lowered = [
+        f"This runner's limit for {name!r} is tighter than the store's, which was {before.most:,}. It now holds for "
+        "every runner, until `bucketlog apply` loosens it."
+        for name, before in tightened.items()
+        if before
+    ]
+    return lowered + await checkout.read(differences, None)
+
+
+def _applying_schedules(planner: Planner, jobs: Definitions, prune: bool) -> Iterator[_Planned]:
+    for step in planner.applying(jobs, None, prune):
+        shown = step.shown()
+        yield SettingChange(shown.name, "schedule", shown.action, shown.before, shown.after), step.saving()
+
+
+def _applying_limits(view: LocalView, jobs: Definitions, prune: bool) -> Iterator[_Planned]:
+    for name in sorted({*jobs, *_names_under(view, keys.LIMITS)}):
+        before = limit_of(view, name)
+        after = _limit_in(jobs[name]) if name in jobs else None if prune else before
+        if before or after:
+            old, new = (limit and Limit(limit.most, limit.by, limit.priority) for limit in (before, after))
+            yield _change(name, "limit", old, new, jobs), limits.setting(name, after, view)
+
+
+def _applying_queues(view: LocalView, jobs: Definitions, prune: bool) -> Iterator[_Planned]:
+    for name in sorted({*jobs, *_names_under(view, routes.ROUTES)}):
+        before = routes.queue_of(view, name)
+        after = jobs[name].queue if name in jobs else None if prune else before
+        is_notable = not {before, after} <= {None, DEFAULT_QUEUE}
+        yield _change(name, "queue", before, after, jobs) if is_notable else None, routes.setting(view, name, after)
+
+
+def _change(name: str, setting: Setting, before: object, after: object, jobs: Definitions) -> SettingChange:
+    if before == after:
+        return SettingChange(name, setting, "unchanged" if name in jobs else "kept", before, after)
+    action: Action = "added" if before is None else "removed" if after is None else "changed"
+    return SettingChange(name, setting, action, before, after)
+
+
+def _limit_in(job: JobDefinition) -> holds.Limit | None:
+    return holds.Limit(job.limit, job.limit_by, job.priority) if isinstance(job.limit, int) else None
+
+
+def _is_tighter(new: holds.Limit, old: holds.Limit) -> bool:
+    """Whether it rules out all that `old` does, and more. Limits by different arguments cannot be compared."""
+    return new.most <= old.most and new.by in (old.by, None) and (new.most, new.by) != (old.most, old.by)
+
+
+def _names_under(view: LocalView, prefix: bytes) -> Iterator[str]:
+    return (key.removeprefix(prefix).decode() for key, _, _ in view.scan(prefix, prefix_end(prefix)))

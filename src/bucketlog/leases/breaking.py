@@ -1,0 +1,71 @@
+"""Ending a lease whose holder is alive but hung.
+
+A commit refuses the holder's writes, and a swap of the heartbeat refuses its renewals. Neither frees the lease: a
+watcher takes it over as from a dead holder, a TTL after it saw that swap, when the holder's deadline has passed.
+"""
+
+from collections.abc import Sequence
+
+from bucketlog.bucket.client import Action, Deadline
+from bucketlog.bucket.interface import CREATE, Hint, Unknown
+from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.errors import Unfinished
+from bucketlog.leases import grants
+from bucketlog.leases.expiry import Observations
+from bucketlog.leases.grants import Grant
+from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
+from bucketlog.protocol.proposals import Request
+
+
+async def break_lease(
+    checkout: Checkout, name: str, generation: int | None, message: str, fences: Sequence[Fence]
+) -> Grant | None:
+    """The broken grant. None if the lease is free, or has another generation. A later holder is never touched."""
+    await checkout.settle_doubts()
+    found = await checkout.read(lambda view: grants.read_grant(view, name), 0)
+    if found is None or generation not in (None, found.generation):
+        return None
+
+    def current(view: LocalView) -> Grant | None:
+        grant = grants.read_grant(view, name)
+        return grant if grant and grant.token == found.token else None
+
+    def plan(view: LocalView) -> Request | None:
+        if (grant := current(view)) is None or grant.broken_by is not None:
+            return None
+        return grants.breaking(grant, checkout.env.author(), message or f"Break {grants.describe(name)}")
+
+    await checkout.update(plan, fences, None)
+    if broken := await checkout.read(current, None):
+        await _refuse_renewals(checkout, broken)
+    return broken
+
+
+async def _refuse_renewals(checkout: Checkout, grant: Grant) -> None:
+    """A holder whose loop is blocked reads no commit, and its side loop would renew for ever."""
+    heartbeat, client, observations = Heartbeat(checkout, grant), checkout.client, Observations(checkout)
+
+    async def swap(timeout_s: float) -> Unknown | None:
+        match found := await heartbeat.read(timeout_s):
+            case Revoked() | Broken():
+                return None
+            case Departed():
+                return Unknown(Hint.FAILED, "the store is moving")
+            case Renewed(etag) | Damaged(etag):
+                reply = await heartbeat.mark_broken(etag, timeout_s)
+            case Unknown(Hint.MISSING):
+                reply = await heartbeat.mark_broken(CREATE, timeout_s)
+            case _:
+                return found
+        if isinstance(reply, Unknown):
+            return reply
+        observations.note(grant, reply.etag)
+        observations.save(checkout.view())
+        return None
+
+    failure: Unknown | None = await client.ask(Action.WRITE, swap, Deadline(checkout.env, checkout.timeout_s))
+    if failure is not None:
+        raise Unfinished(
+            f"The holder of {grants.describe(grant.name)} can save nothing more, but may still be renewing it "
+            f"({failure.detail}). Break it again to finish."
+        )

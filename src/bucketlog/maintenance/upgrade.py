@@ -1,0 +1,151 @@
+"""Takes a store from format 1 to format 2. At every step it is whole in one of them, and a second run finishes.
+
+1. Wait until no lease is held, since an older release can save nothing afterwards.
+2. Swap `head` for one in format 2, one commit further on. Older releases refuse it, and their swaps name another ETag.
+3. Replace the heartbeats that older holders still have, so that their next renewal fails.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Deadline, Retry, garbled
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, Unknown
+from bucketlog.checkout import Checkout, LocalView, new_home, not_home, original_of
+from bucketlog.errors import Corrupt, LeaseHeld, Unavailable, Unfinished
+from bucketlog.leases.expiry import Observations, survey
+from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
+from bucketlog.leases.heartbeat import outdating
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unwrap_first
+from bucketlog.protocol.format_1 import turn_request
+from bucketlog.protocol.frames import Note
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.places import Home
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.proposals import new_id
+from bucketlog.tasks import in_lanes
+
+_RACING_TIMEOUTS = 4  # losing races is no outage
+_RACES_BEFORE_A_TURN = 2
+_TURN_S = 5.0
+_LOOK_EVERY_S = 1.0
+_HEARTBEAT_LANES = 64
+
+
+class Upgrader:
+    def __init__(self, checkout: Checkout) -> None:
+        self._checkout = checkout
+        self._client = checkout.client
+        self._env = checkout.env
+        self._observations = Observations(checkout)
+        self._observations.load()
+        self._may_have_landed = False
+        self.holders: list[Grant] = []  # at the last look
+
+    async def look(self) -> Head:
+        """It changes nothing in the bucket."""
+        head = await self._checkout.head()
+        if home := await original_of(self._client, head.index.home):
+            raise not_home(self._client.bucket, home)
+        if head.format != FORMAT_VERSION:
+            await self._survey()
+        return head
+
+    async def run(self, head: Head, force: bool, wait_s: float, on_wait: Callable[[list[Grant]], object]) -> Position:
+        try:
+            if head.format != FORMAT_VERSION:
+                await self._checkout.require_write_access()
+                home = head.index.home or await new_home(self._client)
+                left_s = self._env.wait(wait_s)
+                while not await self._swap(home, force):
+                    await self._wait_for_holders(left_s(), on_wait)
+            at = await self._checkout.sync()
+            grants = await self._checkout.read(open_grants, None)
+            await in_lanes(grants, self._stop_renewals, _HEARTBEAT_LANES)
+        except Unavailable as error:
+            if not self._may_have_landed:
+                raise
+            problem = f"The upgrade may have taken effect, but has not finished. {error.problem}"
+            raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
+        return at
+
+    def _holders_in(self, view: LocalView) -> list[Grant]:
+        """Upkeep may be cut short at any time. Nobody is revoked, since older watchers could not read that."""
+        return [it for it in open_grants(view) if it.name != MAINTENANCE and self._observations.time_left_s(it) > 0]
+
+    async def _survey(self) -> None:
+        found = await survey(self._checkout, self._observations)
+        self.holders = self._holders_in(found.view)
+        self._observations.save(found.view)
+
+    async def _wait_for_holders(self, left_s: float, on_wait: Callable[[list[Grant]], object]) -> None:
+        first, *others = self.holders
+        if not left_s:
+            raise LeaseHeld(
+                f"{first.holder} (pid {first.pid}) still holds {describe(first.name)}"
+                f"{f', and {len(others):,} more are held' * bool(others)}, so nothing was upgraded",
+                advice="Stop the older runners and lock holders, or force the upgrade.",
+            )
+        on_wait(self.holders)
+        await asyncio.sleep(min(_LOOK_EVERY_S, left_s))
+        await self._survey()
+
+    async def _swap(self, home: Home, force: bool) -> bool:
+        """False if there are holders to wait for."""
+        checkout, client, retry, lost_races = self._checkout, self._client, Retry(self._env), 0
+        deadline = Deadline(self._env, checkout.timeout_s * _RACING_TIMEOUTS)
+        while deadline.left_s():
+            is_current = await checkout.poll(whole=True)
+            head, etag, view = checkout.health.head, checkout.health.etag, checkout.view()
+            if not is_current or head is None or head.position != view.position:
+                await retry.pause(longest_s=0.5)
+                continue
+            if head.format == FORMAT_VERSION:
+                return True
+            self.holders = self._holders_in(view)
+            if self.holders and not force:
+                return False
+            note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
+            index = replace(head.index, home=head.index.home or home)
+            body = head.then_noting(id, note, index, client.fine_time(), self._env.tuning).encode()
+            reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
+            self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
+            if isinstance(reply, Stored):
+                return True
+            if reply.hint is not Hint.RACED:
+                client.note_failure("replace head", reply)
+                await retry.pause(longest_s=0.5)
+            elif (lost_races := lost_races + 1) % _RACES_BEFORE_A_TURN == 0:
+                await self._ask_for_a_turn(head.position)
+        if lost_races > _RACES_BEFORE_A_TURN:
+            raise Unavailable("Older writers kept coming first: stop them, or upgrade from nearer the bucket.")
+        raise client.unavailable(f"replace the head of {client.bucket.url}")
+
+    def _new_id(self, at: Position) -> bytes:
+        return new_id(at.round, self._env.tuning.window_rounds, self._env.random)
+
+    async def _ask_for_a_turn(self, at: Position) -> None:
+        """Far from a busy store, a swap never wins a race."""
+        turn_s = _TURN_S + 4 * self._client.latency_s
+        ring = turn_request(at, self._new_id(at), self._client.time() + turn_s, turn_s)
+        await self._client.bucket.put(names.BELL, ring, replaces=WHATEVER, timeout_s=REQUEST_TIMEOUT_S)
+
+    async def _stop_renewals(self, grant: Grant) -> None:
+        """No heartbeat of format 2 is replaced, so the mark never comes back after a watcher has begun to time it."""
+        client, key, mark = self._client, grant.heartbeat, outdating(self._checkout.store_id, grant.heartbeat)
+
+        async def attempt() -> Stored | Unknown | None:
+            if isinstance(found := await client.get(key), Fetched):
+                try:
+                    if found.body == mark or unwrap_first(Kind.HEARTBEAT, found.body).version == FORMAT_VERSION:
+                        return None
+                except Corrupt as error:
+                    return None if await client.is_stored(key, found) else garbled(key, error)
+            elif found.hint not in (Hint.MISSING, Hint.DENIED):  # under a narrow policy, S3 denies a missing key
+                return found
+            replaces = found.etag if isinstance(found, Fetched) else CREATE
+            return await client.bucket.put(key, mark, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+
+        await client.until_answered(Action.WRITE, f"replace {key}", attempt)

@@ -1,0 +1,122 @@
+"""Patient reads of the log: they try until they have an answer, and the caller sets the time limit."""
+
+from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import aclosing, suppress
+from typing import cast
+
+from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry
+from bucketlog.bucket.interface import Fetched
+from bucketlog.errors import Corrupt, Error, HistoryGone
+from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol.frames import Decision, Frame
+from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.receipts import Receipt
+from bucketlog.protocol.records import Changes
+from bucketlog.replica.poller import Poller
+from bucketlog.replica.replica import Replica
+from bucketlog.replica.rounds import read_attachments, read_rounds
+
+_INDEX_GROWTH_BYTES = 512
+
+
+class Log:
+    """One process's hold on the log: its replica, the poller that feeds it, and the reads that rest on both."""
+
+    def __init__(self, client: BucketClient, local: LocalCopy, store_id: bytes, interval_s: float | None) -> None:
+        self._client = client
+        self._local = local
+        self.replica = Replica(client, local, store_id)
+        self.poller = Poller(self.replica, local, client, interval_s)
+
+    async def sync(self) -> None:
+        """Reach a head that was current after this call began."""
+        replica, sent_before = self.replica, self.replica.requests.count
+        await self._poll_until(lambda: replica.known.confirmed_by > sent_before, whole=False)
+
+    async def whole_head(self) -> Head:
+        """Like `sync`, giving all of that head. The copy may have gone further."""
+        replica, sent_before = self.replica, self.replica.requests.count
+        await self._poll_until(lambda: (replica.last_whole or (0,))[0] > sent_before, whole=True)
+        return replica.known.head or cast(tuple[int, Head], replica.last_whole)[1]
+
+    async def index_of_head(self) -> Head:
+        """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
+        if (header := self.replica.known.header) and header.origins:
+            _, reply = await self.replica.requests.get(None, 0, header.frames_at + _INDEX_GROWTH_BYTES)
+            with suppress(Error):
+                return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
+        return await self.whole_head()
+
+    async def _poll_until(self, is_done: Callable[[], bool], whole: bool) -> None:
+        retry, denials = Retry(self._client.env), Denials(self._client, Action.READ)
+        while not is_done() or self.replica.is_damaged:
+            if not await self.poller.poll(whole=whole):
+                if denials.are_lasting:
+                    raise self._client.unavailable(f"read {self._client.bucket.url}")
+                await retry.pause(first_s=0.1)
+
+    async def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
+        """Batches of the rounds in (after, through], which must have been seen; from the bucket if not held."""
+        retry = Retry(self._client.env)
+        while after < through:
+            if held := [frame for frame in self._held_rounds(after) if frame.round <= through]:
+                after = held[-1].round
+                yield held
+                continue
+            try:
+                stored = read_rounds(self.replica.objects, await self.whole_head(), after, through)
+                async with aclosing(stored) as batches:
+                    async for frames in batches:
+                        after = frames[-1].round
+                        yield frames
+                return
+            except Missing:
+                await retry.pause()
+
+    async def changes_in(self, frame: Frame) -> Changes:
+        """With those of its attachments, from the bucket if they are not held."""
+        try:
+            held = self._local.attachments([frame])
+        except Corrupt:
+            held = None
+            self.replica.note_damage()
+        if held is None:
+            held = await read_attachments(self._client, self.replica.store_id, [frame])
+        return frame.changes(held)
+
+    async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
+        """If its round has been collected, it names no key."""
+        while True:
+            try:
+                async with aclosing(self.rounds(after, through)) as batches:
+                    async for frames in batches:
+                        if decision := _decision_in(frames, id):
+                            return decision
+                        after = frames[-1].round
+                return None
+            except HistoryGone:
+                from bucketlog.replica.trail import read_receipts
+
+                if not (receipts := await read_receipts(self._client, await self.whole_head(), after, through)):
+                    raise
+                if decision := _decision_in(receipts, id):
+                    return decision
+                after = receipts[-1].round
+
+    async def close(self) -> None:
+        await self.poller.close()
+        self.replica.close()
+
+    def _held_rounds(self, after: int) -> list[Frame]:
+        latest = self.replica.latest
+        if latest and latest[0].round <= after + 1 <= latest[-1].round:
+            return latest[after + 1 - latest[0].round :]
+        try:
+            return self._local.frames_after(after) or []
+        except Corrupt:
+            self.replica.note_damage()
+            return []
+
+
+def _decision_in(rounds: Sequence[Frame | Receipt], id: bytes) -> Decision | None:
+    return next(filter(None, (each.decision_on(id) for each in rounds)), None)

@@ -1,0 +1,90 @@
+"""Sends this process's requests for `head`, and turns each read into a finding. It changes nothing on disk."""
+
+from functools import partial
+from typing import NamedTuple
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, NotModified, Stored, Unknown
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
+from bucketlog.protocol.head_read import Finding, HeadRead
+from bucketlog.replica.state import Known
+
+HEAD_TIMEOUT_S = 2.0
+_OUT_OF_RANGE = 416
+_LATE_S = 0.8
+
+
+class Sent(NamedTuple):
+    """A request for `head`."""
+
+    number: int
+    at: float
+    wall: float
+    bucket: Bucket
+
+
+class Answer(NamedTuple):
+    sent: Sent
+    etag: str
+    found: Finding | None  # None for a 304
+
+
+class HeadRequests:
+    def __init__(self, client: BucketClient) -> None:
+        self._client = client
+        self.count = 0
+        self.reply_bytes = 0  # of the largest recent reply
+
+    @property
+    def is_heavy(self) -> bool:
+        return self.reply_bytes > self._client.env.tuning.inline_min_bytes
+
+    def is_behind(self, known: Known) -> bool:
+        """Whether the log is busy and this process is late for it, as on a full link."""
+        env = self._client.env
+        return self.is_heavy and env.now() > known.confirmed_at + known.pace_s(env.tuning) + _LATE_S
+
+    async def tail(
+        self, read: HeadRead, origins: Origins | None, etag: str | None, known: Known
+    ) -> Answer | Unknown | None:
+        """Only the rounds that the copy lacks. None if it takes all of `head` to go on.
+
+        A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
+        that is behind first glances at the header.
+        """
+        offset, is_glance = read.aim(origins), self.is_behind(known)
+        while offset:
+            sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self.get(etag, offset))
+            if is_glance and isinstance(reply, Fetched):
+                if not (offset := read.aim_by(reply.body)):
+                    break
+                sent, reply = await self.get(etag, offset)
+            if isinstance(reply, NotModified):
+                return Answer(sent, etag or "", None)
+            if isinstance(reply, Unknown) and reply.status != _OUT_OF_RANGE:
+                return reply
+            if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
+                return Answer(sent, reply.etag, found)
+            offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self.is_behind(known)
+        return None
+
+    async def swap(self, head: Head, replaces: str) -> tuple[Sent, Stored | Unknown]:
+        sent, put = self._next(), partial(self._client.bucket.put, names.HEAD, head.encode(), replaces=replaces)
+        return sent, await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: put(timeout_s=s))
+
+    async def get(
+        self, etag: str | None, start: int = 0, length: int | None = None
+    ) -> tuple[Sent, Fetched | NotModified | Unknown]:
+        sent, get = self._next(), partial(self._client.bucket.get, names.HEAD, start=start, length=length)
+        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
+        is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
+        if not (isinstance(reply, Unknown) or length or is_opening):
+            self.reply_bytes = max(self.reply_bytes // 2, len(reply.body) if isinstance(reply, Fetched) else 0)
+        if isinstance(reply, NotModified) and not etag:
+            return sent, Unknown(Hint.FAILED, "a 304 that was not asked for")
+        return sent, reply
+
+    def _next(self) -> Sent:
+        self.count += 1
+        return Sent(self.count, self._client.env.now(), self._client.env.wall_time(), self._client.bucket)

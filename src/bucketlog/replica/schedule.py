@@ -1,0 +1,237 @@
+"""When a process next polls `head`. There is no I/O and no clock here: facts go in, and a time comes out.
+
+A poll is due when a caller waits for one, when a writer looks for its verdict, and otherwise at the store's pace.
+S3 has no priorities, so that pace slows when requests fail, in a burst, and when nobody is reading.
+
+The processes of a machine keep one pace between them. Whoever polled last goes on. A deputy looks just after each
+answer is due, and steps in if there is none. The rest sleep until there is news, or for a second.
+"""
+
+import math
+from random import Random
+from typing import Final, NamedTuple
+
+from msgspec import Struct
+
+from bucketlog.protocol.position import Position
+from bucketlog.replica.budget import machine_pace_s
+from bucketlog.replica.state import Known
+from bucketlog.tuning import Tuning
+
+_MOST_FLYING: Final = 3
+_SMALL_REPLY_BYTES: Final = 4 << 10  # polls that overlap fetch the same rounds twice, so larger ones take turns
+_RETRY_S: Final = 0.03, 0.15  # after one failure, and after two
+_GRACE_S: Final = 0.06  # how late an answer may be before the deputy asks
+_NAP_S: Final = 1.0
+_UNHEARD_NAPS: Final = 3  # then a process polls, whatever the rota says
+_OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
+_STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket's reads
+_TOLERATED_FAILURE_SHARE: Final = 0.25  # above one failure among recent polls
+_GREATEST_SLOWDOWN: Final = 8.0
+_TROUBLED_S: Final = 5.0
+
+
+class Rota(Struct, array_like=True, gc=False):
+    """What a machine's processes agree on. It only saves requests."""
+
+    poller: str = ""  # which polls at the pace
+    polled_at: float = -math.inf  # when any of them last sent a poll
+    failure_share: float = 0.0  # of the poller's recent polls
+    deputy: str = ""
+    deputy_at: float = -math.inf  # when it will look again
+
+
+class Facts(NamedTuple):
+    known: Known
+    is_awake: bool = True
+    is_busy: bool = False  # a reply is being taken in
+    is_stuck: bool = False  # the last poll could not be applied, and waiting may not help
+    lacks_news: bool = False  # the machine has heard of rounds that this copy could not take from it
+    knows_time: bool = True  # the bucket's clock has been read often enough
+    stamp: float = -math.inf  # the copy's last confirmation, by any of its checkout's processes
+    reply_bytes: int = 0
+    distance_s: float = 0.0
+    latency_s: float = 0.0
+    sharers: int = 1  # awake checkouts on this machine
+    name: str = ""  # of this process in the rota
+    rota: Rota | None = None  # None if the machine shares nothing
+
+
+class Next(NamedTuple):
+    at: float  # poll then, unless something happens first
+    is_deputy: bool = False  # say so in the rota
+    is_retry: bool = False  # which the rota leaves out, so that a deputy may try too
+
+
+class Heat:
+    """Whether commits have suddenly become frequent. Many then wait for each poll, so an early one is worth more.
+
+    A rate counts only if it is several times the last minute's, which bounds the share of the time that is hot.
+    """
+
+    _SAMPLE_S: Final = 0.1
+    _TIMES_USUAL, _USUAL_S = 4, 60.0
+
+    def __init__(self, tuning: Tuning) -> None:
+        self._tuning = tuning
+        self._last: tuple[Position, float] | None = None
+        self._usual_per_s = 0.0
+        self.until = -math.inf
+
+    def note(self, position: Position, sent_at: float, is_crowded: bool) -> None:
+        before, before_at = self._last = self._last or (position, sent_at)
+        if (elapsed_s := sent_at - before_at) < self._SAMPLE_S:
+            return
+        self._last, commits = (position, sent_at), position.commit - before.commit
+        least_per_s = max(self._tuning.hot_commits_per_s, self._TIMES_USUAL * self._usual_per_s)
+        if is_crowded:  # the writers need the bucket's reads, and far sites their links
+            self.until = -math.inf
+        elif commits > max(2, least_per_s * elapsed_s):
+            self.until = sent_at + self._tuning.hot_s
+        self._usual_per_s += (commits / elapsed_s - self._usual_per_s) * min(1, elapsed_s / self._USUAL_S)
+
+
+class Schedule:
+    def __init__(self, tuning: Tuning, random: Random, interval_s: float | None) -> None:
+        self._tuning = tuning
+        self._random = random
+        self._interval_s = interval_s  # the user's, in place of the store's pace
+        self._heat = Heat(tuning)
+        self._jitter = 1.0
+        self._pace_ms = 0
+        self._failures = 0  # in a row
+        self._ended_at = self._flying_since = self._troubled_at = -math.inf
+        self._look_since = math.inf
+        self.is_following = False
+        self.is_asked = False  # a caller waits for a poll that has not been sent
+        self.sent_at = -math.inf
+        self.flying = 0
+        self.failure_share = 0.0  # of recent polls
+
+    # Events
+
+    def follow(self, now: float) -> None:
+        self.is_following = True
+        self.sent_at = max(self.sent_at, now - self._random.uniform(0, self._tuning.quickest_poll_s))
+
+    def put_off(self, now: float) -> None:
+        """A caller is about to ask for a poll."""
+        self.sent_at = now
+
+    def look(self, since: float) -> None:
+        """Any poll that the machine sends from that time on will do."""
+        self._look_since = since
+
+    def sent(self, now: float) -> None:
+        self.sent_at, self._look_since, self.is_asked = now, math.inf, False
+        self._flying_since = self._flying_since if self.flying else now
+        self.flying += 1
+
+    def ended(self, succeeded: bool, was_slow: bool, now: float) -> None:
+        """Retries close together meet the same spike, so they count for less than failures over seconds do."""
+        weight = 0.2 if succeeded else 0.2 * min(1, 4 * max(0, now - self._ended_at))
+        self.failure_share += weight * ((not succeeded) - self.failure_share)
+        self._flying_since = now
+        self.flying, self._ended_at, self._failures = self.flying - 1, now, 0 if succeeded else self._failures + 1
+        if was_slow or self.slowdown > 1:
+            self._troubled_at = now
+        spread = 0.5 if self.slowdown > 1 else 0.15 if self._pace_ms > 1000 else 0.02  # or a fleet would keep in step
+        self._jitter = self._random.uniform(1 - spread, 1 + spread)
+
+    # Answers
+
+    @property
+    def slowdown(self) -> float:
+        """By how much failures stretch a second between polls."""
+        return min(_GREATEST_SLOWDOWN, math.pow(2, 6 * max(0, self.failure_share - _TOLERATED_FAILURE_SHARE)))
+
+    @property
+    def has_nothing_to_do(self) -> bool:
+        return not (self.is_following or self.is_asked or self.flying) and self._look_since == math.inf
+
+    def was_troubled(self, now: float) -> bool:
+        """Whether there may have been an outage just now. A few quick polls are enough to end a slowdown."""
+        return self.slowdown > 1 or now - self._troubled_at < _TROUBLED_S
+
+    def next(self, facts: Facts, now: float) -> Next:
+        self._note_news(facts, now)
+        if self.flying >= (_MOST_FLYING if self._may_overlap(facts) else 1):
+            return Next(math.inf)
+        # Looks overlap to hide a link's delay. If the bucket itself is slow, they would only make it slower.
+        may_look = not self.flying or now - self._flying_since < 1.25 * facts.distance_s
+        if self.is_asked or (self._look_since < math.inf and may_look):
+            return Next(now)
+        if not self.is_following:
+            return Next(math.inf)
+        is_worth_a_retry = facts.is_awake and self.slowdown == 1 and facts.known.confirmed_at < self.sent_at
+        if 0 < self._failures <= len(_RETRY_S) and is_worth_a_retry and not self.flying:
+            return Next(self.sent_at + _RETRY_S[self._failures - 1], is_retry=True)
+        gap_s = self.gap_s(facts, now)
+        if not (facts.known.confirmed_by or self._failures or facts.is_stuck):
+            return Next(self.sent_at + min(gap_s, _NAP_S))  # the machine's news needs one reply of its own
+        if facts.rota is None or facts.is_stuck:
+            grace_s = _GRACE_S + facts.latency_s if facts.stamp > max(facts.known.confirmed_at, self.sent_at) else 0
+            return Next(max(self.sent_at, facts.stamp) + max(gap_s, _NAP_S * facts.is_stuck) * self._jitter + grace_s)
+        return self._in_the_rota(facts, facts.rota, gap_s, now)
+
+    def interval_s(self, pace_s: float) -> float:
+        return self._interval_s * max(1, pace_s) if self._interval_s else pace_s
+
+    def gap_s(self, facts: Facts, now: float) -> float:
+        """Between polls, as this process wants them."""
+        tuning, stretch_s = self._tuning, self.slowdown - 1
+        if now - facts.known.advanced_at < _NAP_S:
+            stretch_s += _STRETCH_S_A_WRITER * facts.known.combining.crowd
+        pace_s = machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning)
+        is_hot = now < self._heat.until and not self._interval_s
+        gap_s = self.interval_s(pace_s) / (tuning.hot_factor if is_hot else 1) + stretch_s * (self._interval_s or 1)
+        return gap_s if facts.is_awake else max(gap_s, tuning.idle_poll_s)
+
+    def is_poller(self, facts: Facts) -> bool:
+        """Whether a poll that it sends now is the machine's, and not only for this process's own sake."""
+        rota = facts.rota
+        if rota is None or facts.is_stuck or not self.is_following:
+            return False
+        return rota.poller == facts.name or not (self.is_asked or self._look_since < math.inf or facts.lacks_news)
+
+    def _note_news(self, facts: Facts, now: float) -> None:
+        known, rota = facts.known, facts.rota
+        polled_at = max(
+            self.sent_at, known.confirmed_at, rota.polled_at if rota and not facts.lacks_news else -math.inf
+        )
+        if self._look_since <= polled_at <= now:
+            self._look_since = math.inf
+        if known.header:
+            self._heat.note(known.header.position, known.confirmed_at, self._is_crowded(known))
+            if known.header.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
+                self._jitter = self._random.random()
+            self._pace_ms = known.header.pace_ms
+
+    def _is_crowded(self, known: Known) -> bool:
+        return known.combining.crowd >= self._tuning.burst_crowd
+
+    def _may_overlap(self, facts: Facts) -> bool:
+        is_well = self.slowdown == 1 and not (self._failures or facts.is_stuck or facts.is_busy)
+        is_light = facts.reply_bytes <= _SMALL_REPLY_BYTES and not self._is_crowded(facts.known)
+        return is_well and is_light and facts.known.header is not None
+
+    def _in_the_rota(self, facts: Facts, rota: Rota, gap_s: float, now: float) -> Next:
+        heard_at = max(self.sent_at, facts.known.confirmed_at)
+        if facts.lacks_news:
+            return Next(self.sent_at + gap_s * self._jitter)
+        if rota.poller in (facts.name, "") or rota.polled_at > now:
+            return Next(heard_at + gap_s * self._jitter + 3 * _GRACE_S * bool(self._failures))  # others may fare better
+        if self.sent_at < rota.polled_at > now - self._tuning.idle_poll_s:
+            self.failure_share = rota.failure_share
+        nap_s = max(gap_s, _NAP_S)
+        own_poll_s = max(_OWN_POLL_S, gap_s) if facts.knows_time else nap_s
+        alone_at = min(heard_at + _UNHEARD_NAPS * nap_s, self.sent_at + own_poll_s * self._jitter)
+        is_doubtful = bool(self._failures or self.flying)
+        late_s = (_GRACE_S * (3 if is_doubtful else 1) + facts.latency_s) * self._jitter
+        turn_s = gap_s if self.slowdown > 1 else gap_s / 2  # so that they do not all step in
+        due_at = min(alone_at, max(heard_at + gap_s + late_s, rota.polled_at + turn_s))
+        if due_at <= now or is_doubtful or not facts.is_awake:
+            return Next(due_at)
+        if rota.deputy != facts.name and now - _GRACE_S < rota.deputy_at < due_at + _GRACE_S:
+            return Next(max(due_at, min(alone_at, now + _NAP_S)))
+        return Next(due_at, is_deputy=True)

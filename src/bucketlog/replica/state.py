@@ -1,0 +1,56 @@
+"""What one process knows of the log. There is no I/O here."""
+
+import math
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
+from bucketlog.tuning import Tuning
+
+
+class Known(Struct, frozen=True, gc=False):
+    """The newest head that this process has seen. The local copy has reached it, unless a write to that failed.
+
+    Requests for `head` are numbered as they are sent, so that "current" depends on no clock.
+    """
+
+    header: HeadHeader | None = None
+    head: Head | None = None  # if all of it was read, or this process made it
+    etag: str = ""
+    advanced_at: float = -math.inf  # when it was first seen
+    confirmed_at: float = -math.inf  # when the last request that confirmed it was sent, by any process here
+    confirmed_by: int = 0  # the number of the last such request of this process's own
+    swapped_round: int = 0  # the last that this process made
+
+    @property
+    def round(self) -> int:
+        return self.header.position.round if self.header else -1
+
+    @property
+    def is_own(self) -> bool:
+        """Whether this process made it."""
+        return 0 < self.swapped_round == self.round
+
+    @property
+    def combining(self) -> CombinerInfo:
+        return self.header.combining if self.header else CombinerInfo()
+
+    def pace_s(self, tuning: Tuning) -> float:
+        """The store's, for a machine with one share of the polls."""
+        return (self.header and self.header.pace_ms / 1000) or tuning.quickest_poll_s
+
+    def seeing(self, header: HeadHeader, head: Head | None, etag: str, now: float) -> "Known":
+        """Replies may pass one another, so an older head changes nothing."""
+        if header.position.round > self.round:
+            return replace(self, header=header, head=head, etag=etag, advanced_at=now)
+        is_same = self.header is not None and header.position == self.header.position
+        if is_same and (head or etag != self.etag):  # a copy of the store has the same rounds under another ETag
+            return replace(self, header=header, head=head, etag=etag)
+        return self
+
+    def confirming(self, sent_at: float, number: int = 0) -> "Known":
+        return replace(self, confirmed_at=max(self.confirmed_at, sent_at), confirmed_by=max(self.confirmed_by, number))
+
+    def distrusted(self) -> "Known":
+        return replace(self, confirmed_at=-math.inf)

@@ -1,0 +1,51 @@
+"""Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
+
+from collections.abc import Iterable
+
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
+from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.errors import Corrupt
+from bucketlog.history.outputs import read_output
+from bucketlog.protocol import names
+from bucketlog.tasks import in_lanes
+
+_LISTING_LANES = 256  # writes are paused during a move's last pass
+_LANES = 64
+
+
+async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OUTPUTS,)) -> dict[str, Listed]:
+    found: dict[str, Listed] = {}
+
+    async def add(prefix: str) -> None:
+        entries = await client.whole_listing(prefix)
+        found.update({entry.key: entry for entry in entries if names.SHARED_OUTPUT.fullmatch(entry.key)})
+
+    await in_lanes(prefixes, add, _LISTING_LANES)
+    return found
+
+
+async def send_outputs(source: BucketClient, to: BucketClient, entries: Iterable[Listed]) -> list[Listed]:
+    """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged."""
+    sent = []
+
+    async def send(entry: Listed) -> None:
+        try:
+            data = await read_output(source, entry.key)
+        except Missing:
+            return
+        except DamagedObject as damage:
+            # It must not stand in the way of the records. What is left of it goes along, but never over a sound copy.
+            logger.warning("A job's output cannot be mended by copying: %s", damage.problem)
+            await to.swap(entry.key, damage.body, CREATE)
+            return
+
+        def compare(stored: bytes) -> None:
+            if stored != data:
+                raise Corrupt("it is not what was sent")
+
+        await to.overwrite(entry.key, data)
+        await to.read(entry.key, compare)
+        sent.append(entry)
+
+    await in_lanes(entries, send, _LANES)
+    return sent

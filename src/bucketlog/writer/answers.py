@@ -1,0 +1,105 @@
+"""The two ends of an answer: the combiner that stores it, and the writer that fetches it in place of the log."""
+
+from collections import defaultdict
+from contextlib import suppress
+from functools import partial
+
+from bucketlog.bucket.client import BucketClient, Retry
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.errors import Error
+from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol import names
+from bucketlog.protocol.answers import Answer, decode_answer
+from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.proposals import Post, Proposal
+from bucketlog.replica.log import Log
+from bucketlog.tasks import Children, Flag
+from bucketlog.writer.lag import Lag
+from bucketlog.writer.mailbox import REQUEST_TIMEOUT_S
+from bucketlog.writer.pending import PendingWrites
+
+_MOST_UPLOADS = 100  # at once
+_UPLOAD_TRIES = 4
+
+
+class Answerer:
+    """Each answer is named for the first of the post's proposals that its round decided."""
+
+    def __init__(self, client: BucketClient, log: Log, children: Children) -> None:
+        self._client, self._log, self._children = client, log, children
+        self.owed: dict[bytes, tuple[list[Proposal], float]] = {}  # by the post's first id, with its expiry
+        self._uploads = 0
+
+    def note(self, post: Post) -> None:
+        if post.wants_answer and (proposals := [entry for entry in post.entries if isinstance(entry, Proposal)]):
+            self.owed[proposals[0].id] = proposals, post.expires
+
+    def answer(self, recent: RecentRounds) -> None:
+        """Also what an earlier combiner decided, since it may have died before it answered."""
+        time = self._client.time()
+        for first_id, (proposals, expires) in list(self.owed.items()):
+            by_round: dict[int | None, list[Proposal]] = defaultdict(list)
+            for proposal in proposals:
+                by_round[recent.round_deciding(proposal.id) if self._uploads < _MOST_UPLOADS else None].append(proposal)
+            self.owed[first_id] = (undecided := by_round.pop(None, [])), expires
+            if not undecided or expires <= time:
+                del self.owed[first_id]
+            for round, decided in by_round.items():
+                self._uploads += 1
+                self._children.start(self._upload(round or 0, decided))
+
+    async def _upload(self, round: int, proposals: list[Proposal]) -> None:
+        client, retry = self._client, Retry(self._client.env)
+        with suppress(Error):  # its writer will ask again
+            [[frame]] = [frames async for frames in self._log.rounds(round - 1, round)]
+            body = Answer.of(frame, proposals).encode(self._log.replica.store_id)
+            put = partial(client.bucket.put, names.answer(proposals[0].id), body, replaces=CREATE)
+            while retry.failures < _UPLOAD_TRIES:
+                reply = await put(timeout_s=max(REQUEST_TIMEOUT_S, 3 * client.latency_s))
+                if isinstance(reply, Stored) or reply.hint is Hint.RACED:
+                    break
+                await retry.pause()
+        self._uploads -= 1
+
+
+class Asker:
+    """Sends the small requests that `Lag` calls for."""
+
+    def __init__(
+        self, client: BucketClient, local: LocalCopy, log: Log, pending: PendingWrites, lag: Lag, work: Flag
+    ) -> None:
+        self._client, self._env = client, client.env
+        self._local, self._replica = local, log.replica
+        self._pending, self._lag, self._work = pending, lag, work
+
+    async def peek(self) -> None:
+        sent_at, body = self._env.now(), await self._get(names.HEAD, HEADER_ROOM)
+        with suppress(Error):  # a poll will meet it too
+            if (header := HeadBytes(body).header).position.store_id == self._replica.store_id:
+                self._lag.peek_ended(header, sent_at, self._env.now())
+                self._work.set()
+
+    async def ask(self, id: bytes) -> None:
+        with suppress(Error):
+            self._take(decode_answer(self._replica.store_id, await self._get(names.answer(id))))
+
+    def _take(self, answer: Answer) -> None:
+        """Only the log can take a copy past a rewind, and a write that is tried again must be made after it."""
+        if not (header := self._replica.known.header) or answer.lineage != header.position.lineage:
+            return
+        waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
+        if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:
+            self._local.unapplied.add(answer.round)
+            for ruling in rulings:
+                waiting[ruling.id].written = ruling.written.copy
+                waiting[ruling.id].decide(answer.decision(ruling))
+            self._work.set()
+
+    async def _get(self, key: str, length: int | None = None) -> bytes:
+        """Empty, and so no object's bytes, if it fails."""
+        sent_at, get = self._env.now(), partial(self._client.bucket.get, key, length=length)
+        reply = await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: get(timeout_s=s))
+        if not isinstance(reply, Unknown) or reply.status:
+            self._lag.note_trip(self._env.now() - sent_at)
+        return reply.body if isinstance(reply, Fetched) else b""

@@ -1,0 +1,271 @@
+"""The one loop of a process's writes: it gives the `Machine` the facts, and carries out its actions."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Sequence
+from typing import cast
+
+from bucketlog.bucket.client import BucketClient, DamagedObject, logger
+from bucketlog.errors import Corrupt, Error, Unavailable
+from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol.head import CombinerInfo, HeadHeader
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.proposals import Post
+from bucketlog.replica.bulletin import Interest
+from bucketlog.replica.log import Log
+from bucketlog.replica.state import Known
+from bucketlog.tasks import Children, Flag, retrieve_failure
+from bucketlog.writer.answers import Answerer, Asker
+from bucketlog.writer.listener import Listener
+from bucketlog.writer.machine import Machine, State
+from bucketlog.writer.mailbox import Letter, seal_with
+from bucketlog.writer.pending import PendingWrites, Write
+from bucketlog.writer.rounds import Rounds
+from bucketlog.writer.strain import Strain
+from bucketlog.writer.timing import LINGER_S, is_calm, shards_for
+from bucketlog.writer.vocabulary import Action, Ask, Ear, Ending, Facts, Heard, Look, Peek, Read, Send, Swap, Wait
+
+_REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of them
+_REMEMBERED_POSTS = 16
+_SETTLING_S = 1.0
+_STALE_POST_S = 5.0  # one that still waits has been sent again
+_READING_BEAT_S = 0.1
+
+
+class Writer:
+    """One task drives all of a process's writes, so that concurrent ones share a round or a post."""
+
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log) -> None:
+        self._client = client
+        self._env = env = client.env
+        self._local, self._log = local, log
+        self._replica, self._poller = log.replica, log.poller
+        self._work = Flag()
+        self._replica.changed.relays.append(self._work)
+        self._pending = PendingWrites(log, local, env)
+        self.machine = Machine(env.tuning, env.random, env.now())
+        self.rounds = Rounds(client, local, log, self._pending, self._work)
+        self._children, self._listening = Children(), Children()
+        self._answerer = Answerer(client, log, self._children)
+        self._asker = Asker(client, local, log, self._pending, self.machine.lag, self._work)
+        self._driving: asyncio.Task[None] | None = None
+        self._listener: Listener | None = None
+        self._strain = Strain(env, lambda: not is_calm(self._replica.known.combining.crowd))
+        self._moved_at = client.moved_at
+        self._seals_names = False
+        self._children.start(self._settle_in())
+        self._own_posts: deque[str] = deque(maxlen=_REMEMBERED_POSTS)
+
+    async def _settle_in(self) -> None:
+        """A process that stays loads in good time what it would need in a crowd."""
+        await asyncio.sleep(_SETTLING_S)
+        self._seals_names = bool(seal_with(bytes(16)))
+
+    async def read_ahead(self) -> None:
+        """Sync, for a caller that plans its write from what it reads. The write then need not read `head` again."""
+        if self.machine.state is State.IDLE:
+            self._listen(Ear.BELL, self._replica.known.combining)
+        await self._log.whole_head()
+        self.machine.read_ended(True, self._env.now())
+
+    def add(self, write: Write) -> None:
+        self._pending.add(write)
+        self._start()
+
+    def withdraw(self, write: Write, reason: Error) -> None:
+        write.withdraw(reason)
+        self.machine.hurry()
+        self._work.set()
+
+    async def close(self) -> None:
+        self._pending.give_up(Unavailable("The checkout was closed while the write was waiting."))
+        self.machine.leave_at = self._env.now() + LINGER_S
+        self._work.set()
+        try:
+            if self._driving and self._replica.known.combining.combiner == self.machine.id:
+                await asyncio.wait([self._driving], timeout=2 * LINGER_S)
+        finally:
+            await self._children.close()
+            await self._listening.close()
+            await self.rounds.builder.close()
+
+    def _start(self) -> None:
+        self._work.set()
+        self._driving = self._children.ensure(self._drive)
+
+    async def _drive(self) -> None:
+        with self._poller.watching(Interest.VERDICTS):
+            while True:
+                is_repairing = self._replica.is_damaged
+                try:
+                    if not await self._step():
+                        return
+                except Error as error:
+                    self.machine.abdicate()
+                    if isinstance(error, Corrupt) and not (is_repairing or isinstance(error, DamagedObject)):
+                        self._replica.note_damage()
+                    else:
+                        logger.debug("cannot write: %s", error)
+                        self._pending.give_up(error)
+                        self._stop_listening()
+                except Exception as error:  # or the inbox would be listed for ever, and writes would blame the bucket
+                    self._pending.give_up(Error(f"bucketlog failed while writing ({error!r}). Please report this."))
+                    self.machine.abdicate()
+                    self._stop_listening()
+                    raise
+
+    async def _step(self) -> bool:
+        """False if there is nothing left to do."""
+        while (header := self._replica.known.header) and (read := await self._pending.read_decisions(header.position)):
+            if any(write.has_ended for write in read):
+                for _ in range(3):  # tasks that were just answered get to add their next writes to the next round
+                    await asyncio.sleep(0)
+        self._work.clear()
+        facts = self._facts(header)
+        if self._answerer.owed and header and self._replica.known.is_own and (listener := self._listener):
+            listener.recent = self._recent(listener.recent, header.position)
+            self._answerer.answer(listener.recent)
+        for action in self.machine.step(facts, self._env.now()):
+            match action:
+                case Ear():
+                    self._listen(action, facts.known.combining)
+                case Send(writes, ahead):
+                    self._send(cast(Sequence[Write], writes), ahead)
+                case Peek() | Ask():
+                    self._request(action)
+                case Look(max_age_s):
+                    self._poller.want_fresh(max_age_s)
+                case Read(whole):
+                    await self._read(whole)
+                case Swap():
+                    await self._swap(action)
+                case Wait(until):
+                    await self._work.wait(until - self._env.now())
+        if self.machine.state is State.IDLE and self._listener and self._listener.is_overhearing:
+            await self._work.wait(math.inf)
+            return True
+        return self.machine.state is not State.IDLE
+
+    def _request(self, action: Action) -> None:
+        asker = self._asker
+        self._children.start(asker.ask(cast(Write, action.write).id) if isinstance(action, Ask) else asker.peek())
+
+    async def _read(self, whole: bool) -> None:
+        """On a full link it may last for minutes, so the wait ends once the writes can do without it."""
+        reading = asyncio.create_task(self._poller.poll(whole=whole))
+        reading.add_done_callback(retrieve_failure)
+        try:
+            while not (await asyncio.wait([reading], timeout=_READING_BEAT_S))[0]:
+                facts, now = self._facts(None), self._env.now()
+                if self.machine.ahead(facts, now):
+                    return
+                for action in self.machine.lag.requests(facts, now):
+                    self._request(action)
+            self.machine.read_ended(reading.result(), self._env.now())
+        finally:
+            reading.cancel()
+
+    def _facts(self, header: HeadHeader | None) -> Facts:
+        client, known, pending, now = self._client, self._replica.known, self._pending, self._env.now()
+        is_outdated = (
+            self._replica.is_damaged or known.confirmed_at < client.moved_at or pending.would_stamp_an_old_lineage()
+        )
+        is_outdated |= self._poller.error is not None  # a read will meet it again, if it lasts
+        if self._moved_at != client.moved_at:  # its posts lie in an inbox that nobody reads any more
+            self._moved_at = client.moved_at
+            self.machine.send_ended(pending.waiting(), Ending.FAILED, now)
+        heard = Heard()
+        if header and (listener := self._listener):
+            if listener.is_serving or not listener.room.is_empty:
+                listener.recent = self._recent(listener.recent, header.position)
+                listener.room.prune(listener.recent, client.time())
+            heard = listener.heard(now, header.combining.extra_ms / 1000)
+        delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
+        time = client.fine_time() if known.header else 0
+        strains = self._strain.starved_s, self._poller.download_s
+        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains)
+
+    def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
+        if recent and recent.last_round == at.round:
+            return recent
+        later = [frame for frame in self._replica.latest if recent and recent.last_round < frame.round <= at.round]
+        if recent and later and recent.leads_to(later[0]) and later[-1].chain == at.chain:
+            recent.extend(later, _REMEMBERED_ROUNDS)
+            return recent
+        head = self._replica.known.head
+        held = [frame for frame in self._local.recent_frames() if frame.round <= at.round]
+        frames = max(held if held and held[-1].chain == at.chain else [], head.frames if head else [], key=len)
+        return RecentRounds.of(frames, at)
+
+    def _listen(self, ear: Ear, info: CombinerInfo) -> None:
+        if ear is Ear.DEAF:
+            self.rounds.builder.rest()
+            if self._listener and (self._listener.is_serving or self.machine.state is not State.IDLE):
+                self._stop_listening()
+            return
+        if self._listener and self._listener.is_serving and ear is Ear.BELL:
+            self._stop_listening()
+        if self._listener is None:
+            self._listener = Listener(
+                self._client, self._replica.store_id, self._own_posts, self._listening, self._work
+            )
+            self._listener.on_post = self._note_post
+        if ear is not Ear.BELL and not self._listener.is_serving and (header := self._replica.known.header):
+            self._listener.recent = self._recent(self._listener.recent, header.position)
+            head, stale_at = self._replica.known.head, self._client.fine_time() - _STALE_POST_S
+            frames = head.frames if head else self._replica.latest
+            self._listener.first_round = max((frame.round for frame in frames if frame.time < stale_at), default=0)
+        if ear is Ear.SERVE and not is_calm(info.crowd):
+            self._listening.ensure(self._strain.watch)
+        self._listener.listen(ear, info)
+
+    def _note_post(self, post: Post) -> None:
+        self.rounds.builder.read_ahead(post)
+        self._answerer.note(post)
+
+    def _stop_listening(self) -> None:
+        self._answerer.owed.clear()
+        self._listener = None
+        self._listening.cancel()
+
+    def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:
+        known, round_s = ahead or self._replica.known, self.rounds.large_round_s
+        self._pending.ready((header := cast(HeadHeader, known.header)).position)
+        if not (writes := [write for write in writes if write.seen and not write.result.done()]):
+            return
+        name_key = header.combining.name_key if self._seals_names else b""
+        terms = self.machine.id, round_s, name_key, ahead is not None
+        letter = Letter(self._client, self._pending, writes, known, header, *terms)
+        self._own_posts.append(letter.key)
+        moved_at, sent_at = self._client.moved_at, self._env.now()
+
+        async def send() -> None:
+            ending = await letter.send()
+            ending = ending if moved_at == self._client.moved_at else Ending.FAILED  # it lies in the old place
+            self.machine.send_ended(writes, ending, self._env.now())
+            self.machine.lag.note_trip(self._env.now() - sent_at)
+            if ending is not Ending.DONE:
+                self._seals_names &= not letter.is_name_refused
+                self._work.set()
+
+        self._children.start(send())
+
+    async def _swap(self, swap: Swap) -> None:
+        if (head := (known := self._replica.known).head) is None:
+            return
+        await self.rounds.prepare(head, swap.may_be_last)
+        if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
+            return
+        listener, recent, posted = self._listener, RecentRounds(head.position), []
+        if listener and not listener.room.is_empty:
+            listener.recent = recent = self._recent(listener.recent, head.position)
+            listener.room.prune(recent, self._client.time())  # at the last moment: this process may have been paused
+            posted = listener.room.proposals()
+            if is_calm(head.combining.crowd) and shards_for(swap.info.crowd) > shards_for(head.combining.crowd):
+                del posted[1:]  # a first large round is slow to judge, and until it lands the crowd rings and resends
+        ending, offered = await self.rounds.make(head, known.etag, posted, recent, swap)
+        self.machine.swap_ended(ending, self._env.now())
+        if listener and ending is Ending.DONE:
+            listener.room.served(offered, swap.info.guest)

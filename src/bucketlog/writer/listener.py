@@ -1,0 +1,288 @@
+"""Finds other writers' posts: it reads the bell, lists the inbox and fetches what it lists, while rounds go on."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable, Container
+from contextlib import suppress
+from functools import partial
+from typing import Literal
+
+from bucketlog.bucket.client import BucketClient, Retry
+from bucketlog.bucket.interface import Fetched, Hint, Page, Unknown
+from bucketlog.errors import Error
+from bucketlog.protocol import names
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.proposals import Post, decode_post, unpack_post
+from bucketlog.tasks import Children, Flag
+from bucketlog.writer import timing
+from bucketlog.writer.mailbox import REQUEST_TIMEOUT_S, seal_with
+from bucketlog.writer.vocabulary import Ear, Heard
+from bucketlog.writer.waiting_room import WaitingRoom
+
+_FIRST_LOOKBACKS = 24, 4  # in rounds
+_SHALLOW_LOOKBACK_S = 0.2
+_DEEP_LISTING_EVERY = 8
+_LISTINGS_A_BEAT = 4
+_LONE_SWEEP_S = 0.4
+_MOST_BELL_READS, _MOST_LISTINGS, _MOST_FETCHES = 10, 2, 128  # under way at once; listings for each shard
+_PAGE_KEYS, _GLANCED_KEYS = 1000, 100
+_UNLISTED_CROWD = 400  # a guess, when a glance does not reach the end
+_FULL_ROOM = 2000  # proposals; fetching more would only hold up the round
+_FETCH_TRIES = 10
+_KNOWN_POSTS = 50_000
+_DEAF_READS = 3  # failures in a row: one damaged post proves nothing. A read that hangs counts as all of them
+_EVIDENCE_S = 3.0  # older failures say nothing of the present
+
+_Source = Literal["bell", "listing", "post"]
+
+
+class _Shard:
+    """Posts sort by round. Most arrive promptly, and a long listing is slow, so few listings look far back."""
+
+    def __init__(self, number: int, now: float, round: int, first_round: int) -> None:
+        self.number = number
+        # When each listing began, and the round then. The first ones look back over an earlier combiner's time.
+        self.starts = deque((now - timing.LOOKBACK_S / 2, max(first_round, round - n)) for n in _FIRST_LOOKBACKS)
+        self._listings = number - 1  # a small crowd's one shard is listed deeply first, and the rest in turn
+        self.flying = 0
+        self.listed_at = -math.inf
+
+    def next_start(self, now: float) -> str:
+        starts = self.starts
+        while len(starts) > 1 and starts[1][0] <= now - timing.LOOKBACK_S:
+            starts.popleft()
+        self._listings += 1
+        shallow = (round for at, round in reversed(starts) if at <= now - _SHALLOW_LOOKBACK_S)
+        round = next(shallow, starts[0][1]) if self._listings % _DEEP_LISTING_EVERY else starts[0][1]
+        return names.inbox_round(self.number, round)
+
+
+class Listener:
+    """One spell of listening. `recent` must be kept up with the log, so that decided posts are not fetched."""
+
+    def __init__(
+        self, client: BucketClient, store_id: bytes, own_posts: Container[str], children: Children, arrived: Flag
+    ) -> None:
+        self._client = client
+        self._env = client.env
+        self._store_id = store_id
+        self._own_posts = own_posts
+        self._children = children
+        self._arrived = arrived
+        self.room = WaitingRoom()
+        self.on_post: Callable[[Post], None] = lambda _: None
+        self.recent: RecentRounds | None = None
+        self.first_round = 0  # posts made at earlier ones are too old to look for
+        self._ear = Ear.DEAF
+        self._crowd, self._name_key = 0, b""  # as `head` gives them
+        self._listing_until = self._sharded_until = -math.inf
+        self._shards: list[_Shard] = []
+        self._sweep_at = self._listed_at = -math.inf
+        self._known: dict[str, None] = {}
+        self._unfetched: deque[str] = deque()
+        self._bell_etags: deque[str] = deque(maxlen=_MOST_BELL_READS)  # replies may pass one another
+        self._bell_reads = self._fetchers = self._unlisted = 0
+        self._has_read: set[_Source] = set()
+        self._failing: dict[_Source, tuple[float, int]] = {}  # when a read last failed, and how many in a row
+
+    def listen(self, ear: Ear, info: CombinerInfo) -> None:
+        """Writers post as `head` tells them to, and may go on doing so for a while after it has changed."""
+        if ear is Ear.BELL:
+            if not self._bell_reads:
+                self._start_reading_the_bell()
+            return
+        now, self._ear, crowd = self._env.now(), ear, info.crowd
+        self._name_key = info.name_key or self._name_key
+        if not timing.is_calm(max(crowd, self._crowd)):
+            self._listing_until = now + _SHALLOW_LOOKBACK_S
+        if timing.shards_for(max(crowd, self._crowd)) > 1:
+            self._sharded_until = self._listing_until = now + timing.LOOKBACK_S
+        self._crowd = crowd
+        self._children.ensure(self._beat)
+        self._start_fetching()
+
+    @property
+    def is_serving(self) -> bool:
+        return self._ear is not Ear.DEAF
+
+    @property
+    def is_overhearing(self) -> bool:
+        return self._bell_reads > 0
+
+    def heard(self, now: float, extra_s: float) -> Heard:
+        room, failing = self.room, self._failing.values()
+        is_unread = "bell" not in self._has_read and self._bell_reads > 0
+        if self.is_serving:
+            is_unread = "listing" not in self._has_read or self._fetchers > 0
+        unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._ear is Ear.GLANCE)
+        return Heard(
+            len(room),
+            room.next_turn(),
+            room.crowd(now, extra_s) + unread,
+            room.last_post_at,
+            room.lone_posts,
+            is_unread,
+            any(now - at < _EVIDENCE_S and reads >= _DEAF_READS for at, reads in failing),
+        )
+
+    async def _beat(self) -> None:
+        """On a fixed beat, so that one slow reply hides nothing."""
+        while True:
+            is_calm = timing.is_calm(self._crowd)
+            if is_calm and self._ear is Ear.SERVE and self._bell_reads < _MOST_BELL_READS:
+                self._start_reading_the_bell()
+            self._start_listing(not is_calm or self._env.now() < self._listing_until)
+            gap_s = timing.bell_gap_s(self.room.crowd(self._env.now(), 0) if is_calm else 0, self._env.tuning)
+            await asyncio.sleep(4 * self._env.tuning.listen_gap_s if self._is_throttled() else gap_s)
+
+    def _is_throttled(self) -> bool:
+        return any(source != "post" and reads > 1 for source, (_, reads) in self._failing.items())
+
+    def _note_read(self, source: _Source, began_at: float, succeeded: bool) -> None:
+        now, (_, reads) = self._env.now(), self._failing.pop(source, (0, 0))
+        if not succeeded:
+            self._failing[source] = now, reads + (_DEAF_READS if now - began_at >= 0.9 * REQUEST_TIMEOUT_S else 1)
+        if not (succeeded and self.is_serving and source in self._has_read):
+            self._arrived.set()
+        if succeeded or source == "bell":
+            self._has_read.add(source)
+
+    # The bell
+
+    def _start_reading_the_bell(self) -> None:
+        self._bell_reads += 1
+        self._children.start(self._read_the_bell())
+
+    async def _read_the_bell(self) -> None:
+        began_at, etag = self._env.now(), self._bell_etags[-1] if self._bell_etags else None
+        get = partial(self._client.bucket.get, names.BELL, unless_etag=etag)
+        reply = await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: get(timeout_s=s))
+        self._bell_reads -= 1
+        is_new = isinstance(reply, Fetched) and reply.etag not in self._bell_etags
+        ring = self._decode(reply) if is_new and isinstance(reply, Fetched) else None
+        # A damaged bell, or a missing one that the bucket calls denied, is mended by the ring of whoever gives way.
+        is_sound = reply.hint is Hint.MISSING if isinstance(reply, Unknown) else bool(ring) == is_new
+        self._note_read("bell", began_at, is_sound)
+        if ring and isinstance(reply, Fetched):
+            self._bell_etags.append(reply.etag)
+            is_alone = ring.writer == self.room.last_writer  # or it is likelier to have overwritten another ring
+            self._sweep_at = min(self._sweep_at, self._listed_at + _LONE_SWEEP_S * is_alone)
+            if not ring.entries:
+                self._note_listed(ring.key)
+                self._start_fetching()
+            elif self._is_new(ring.key):
+                self._admit(ring)
+            self._start_listing(False)
+
+    # The inbox
+
+    def _start_listing(self, is_due: bool) -> None:
+        now = self._env.now()
+        is_allowed = self._ear is Ear.SERVE or (self._ear is Ear.GLANCE and not self._shards)
+        if not (is_allowed and self.recent and (is_due or now >= self._sweep_at)):
+            return
+        if now - self._listed_at < self._env.tuning.listen_gap_s * 0.9:
+            return
+        round = self.recent.last_round
+        self._shards = self._shards or [_Shard(n, now, round, self.first_round) for n in range(names.INBOX_SHARDS)]
+        shards = self._shards if now < self._sharded_until else self._shards[:1]
+        ready = [shard for shard in shards if shard.flying < _MOST_LISTINGS + timing.is_calm(self._crowd)]
+        for shard in sorted(ready, key=lambda shard: shard.listed_at)[:_LISTINGS_A_BEAT]:
+            shard.flying, shard.listed_at, self._sweep_at, self._listed_at = shard.flying + 1, now, math.inf, now
+            self._children.start(self._list(shard, now, round))
+
+    async def _list(self, shard: _Shard, began_at: float, round: int) -> None:
+        prefix, after, token = names.inbox_shard(shard.number), shard.next_start(began_at), None
+        while True:
+            if isinstance(page := await self._page(prefix, after, token), Unknown):
+                self._client.note_failure("list the inbox", page)
+                self._sweep_at = began_at
+                break
+            for key in [entry.key for entry in page.entries if entry.key[: names.POST_STEM] not in self._known]:
+                self._note_listed(key)
+            self._start_fetching()
+            if self._ear is not Ear.SERVE:  # it may have many rivals, and the rest can wait until it has won
+                self._unlisted = _UNLISTED_CROWD * (len(page.entries) >= _GLANCED_KEYS)
+                self._sweep_at = began_at
+                break
+            if page.next_token in (None, token):
+                shard.starts.append((began_at, round))
+                break
+            token = page.next_token
+        shard.flying -= 1
+        self._note_read("listing", began_at, not isinstance(page, Unknown))
+
+    async def _page(self, prefix: str, after: str, token: str | None) -> Page | Unknown:
+        most = _PAGE_KEYS if self._ear is Ear.SERVE else _GLANCED_KEYS
+        ask = partial(self._client.bucket.list, prefix, after=after, token=token, names=most)
+        return await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: ask(timeout_s=s))
+
+    def _is_new(self, key: str) -> bool:
+        if (key := key[: names.POST_STEM]) in self._known:
+            return False
+        if len(self._known) >= _KNOWN_POSTS:
+            self._known = dict.fromkeys(list(self._known)[_KNOWN_POSTS // 2 :])
+        self._known[key] = None
+        return key not in self._own_posts
+
+    def _note_listed(self, key: str) -> None:
+        id = names.first_id_of_post(key)
+        if self._is_new(key) and id and not (self.recent and self.recent.has_decided(id)):
+            if post := self._sealed_in(key):
+                self._admit(post)
+            else:
+                self._unfetched.append(key)
+
+    def _sealed_in(self, key: str) -> Post | None:
+        with suppress(Error):
+            if self._name_key and len(key) > names.POST_STEM and (payload := seal_with(self._name_key).open(key)):
+                return unpack_post(payload)
+        return None
+
+    def _start_fetching(self) -> None:
+        """A claimant leaves a crowd's posts alone until it has won, since it may have many rivals."""
+        if self._ear is not Ear.SERVE:  # of those that were sent again and again, the newest will do
+            self._unfetched = deque({names.first_id_of_post(key): key for key in self._unfetched}.values())
+        if self._may_fetch() or timing.is_calm(self._crowd + len(self._unfetched)):
+            for _ in range(min(len(self._unfetched), _MOST_FETCHES - self._fetchers)):
+                self._fetchers += 1
+                self._children.start(self._fetch_from(self._unfetched.popleft()))
+
+    def _may_fetch(self) -> bool:
+        return self._ear is Ear.SERVE and len(self.room) < _FULL_ROOM
+
+    async def _fetch_from(self, key: str | None) -> None:
+        while key:
+            if post := await self._fetch(key):
+                self._admit(post)
+            key = self._unfetched.popleft() if self._unfetched and self._may_fetch() else None
+        self._fetchers -= 1
+        if not self._fetchers:
+            self._arrived.set()
+
+    async def _fetch(self, key: str) -> Post | None:
+        """None if it cannot be read. That stalls nobody else, and its writer will post again."""
+        bucket, retry = self._client.bucket, Retry(self._env)
+        while retry.failures < _FETCH_TRIES:
+            began_at = self._env.now()
+            reply = await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: bucket.get(key, timeout_s=s))
+            post = self._decode(reply) if isinstance(reply, Fetched) else None
+            self._note_read("post", began_at, post is not None)
+            if isinstance(reply, Fetched):
+                return post
+            await retry.pause(first_s=0.01, longest_s=0.1)
+        return None
+
+    def _decode(self, reply: Fetched) -> Post | None:
+        try:
+            return decode_post(self._store_id, reply.body)
+        except Error:
+            return None
+
+    def _admit(self, post: Post) -> None:
+        if post.expires > self._client.time():
+            self.room.admit(post, self._env.now())
+            self.on_post(post)
+            self._arrived.set()

@@ -1,0 +1,292 @@
+"""How a process gets its writes into the log. There is no I/O and no clock here: facts go in, and actions come out.
+
+Safety rests on the swap of `head` and on `protocol/write_state.py`, and never on this file. It only decides who swaps,
+so that nobody's progress depends on winning a race. There are three ways to a turn:
+
+- While `head` names no combiner, a writer **races**: it swaps `head` itself. If it loses it also posts and rings, and
+  since racers listen for the bell, the winner takes its write along, and becomes the combiner.
+- While `head` names one, a writer **posts**, and looks for its verdict, by the timetable in `posting.py`.
+- If that combiner is silent for too long, ignores it or is clearly further away, the writer **claims** the role.
+
+A write that is too large to post asks in its post for a round of its own, and is then the **guest**.
+A writer whose copy cannot keep up with the log only posts, by the rules in `lag.py`.
+`_state_for` has every transition, and tests/transcripts/writer has a story for each.
+"""
+
+import enum
+import math
+from collections.abc import Sequence
+from random import Random
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.tuning import Tuning
+from bucketlog.writer import timing
+from bucketlog.writer.lag import Lag
+from bucketlog.writer.posting import Posting
+from bucketlog.writer.term import Term, with_guest
+from bucketlog.writer.timing import FAR_S, FRESH_FOR_POST_S, ROUND_S, is_calm
+from bucketlog.writer.vocabulary import Action, Ear, Ending, Errand, Facts, Read, Send, Swap, Wait
+
+_FRESH_S: Final = 0.05  # a head heard of this lately is swapped without being read again,
+_FOLLOWED_FRESH_S: Final = 1.0  # or this lately, by a process that polls, unless a read might refuse a write for free
+_BUSY_S: Final = 3.0  # a log whose last round is younger may be keeping someone out. Dates are known to a second
+_EAGER_CHALLENGERS: Final = 8  # of those who are nearer than the combiner
+_READ_FIRST_S: Final = 0.3  # the longest that a claim waits for the inbox
+_LONGEST_RUN: Final = 32  # of a racer's rounds without a read
+_LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a waiting writer takes over
+_GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
+_THROTTLED_S: Final = 0.3
+_HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
+
+
+class State(enum.Enum):
+    IDLE = enum.auto()
+    RACING = enum.auto()
+    POSTING = enum.auto()
+    CLAIMING = enum.auto()
+    COMBINING = enum.auto()
+    YIELDING = enum.auto()  # it is the combiner, and has given a guest the next round
+    GUEST = enum.auto()
+
+
+_EARS: Final = {
+    State.IDLE: [Ear.DEAF],
+    State.RACING: [],  # it reads the bell beside each request
+    State.POSTING: [Ear.DEAF],
+    State.CLAIMING: [Ear.GLANCE],
+    State.COMBINING: [Ear.SERVE],
+    State.YIELDING: [Ear.SERVE],
+    State.GUEST: [Ear.DEAF],
+}
+
+
+class Machine:
+    def __init__(self, tuning: Tuning, random: Random, now: float) -> None:
+        self._tuning = tuning
+        self._random = random
+        self.id = random.randbytes(8)
+        self.state, self._entered_at = State.IDLE, now
+        self.following_since = math.inf  # a process that follows the log is likely to be there for the next ring
+        self.leave_at = math.inf
+        self._posting = Posting(random)
+        self.lag = Lag(tuning)
+        self._term: Term | None = None
+        self._must_read = False  # before the next swap
+        self._heard_at = self._swapped_at = -math.inf  # when its last read or swap of `head` worked, and its last swap
+        self._failures = self._losses = 0  # in a row
+        self._failing_since = self._deaf_since = math.inf
+        self._rest_until = self._reread_at = self._held_until = self._gave_way_at = -math.inf
+
+    # Events
+
+    def read_ended(self, succeeded: bool, now: float) -> None:
+        if succeeded:
+            self._must_read, self._heard_at = False, now
+        else:
+            self._note_failure(now)
+
+    def swap_ended(self, ending: Ending, now: float) -> None:
+        if ending is Ending.HELD_BACK:
+            self._held_until = now + _HELD_BACK_S
+        elif ending is Ending.DONE:
+            self._heard_at, self._swapped_at, self._losses = now, now, 0
+            self._note_success()
+            if self._term:
+                self._term.note_round(now)
+        else:
+            self._must_read, self._losses = True, self._losses + (ending is not Ending.FAILED)
+            rank = self._posting.rank = self._random.random()
+            self._reread_at = now + 1.5 * ROUND_S * rank * (ending is Ending.LOST)  # so that most see who has won
+            if ending in (Ending.JOSTLED, Ending.FAILED):
+                self._note_failure(now)
+
+    def send_ended(self, writes: Sequence[Errand], ending: Ending, now: float) -> None:
+        for write in writes:
+            write.sent_at = now if ending is Ending.DONE and write.sends else -math.inf
+        if ending is not Ending.DONE:
+            self._note_failure(now)
+            if ending is Ending.JOSTLED and not self._term:  # by a crowd, which a swap must get through to announce
+                self._rest_until = now + _THROTTLED_S * min(3, self._failures) * self._random.uniform(0.5, 1)
+        elif self.state is State.POSTING:
+            self._note_success()
+
+    def hurry(self) -> None:
+        """Little time is left to land a cancellation."""
+        self._rest_until = -math.inf
+
+    def abdicate(self) -> None:
+        """Leave the role without a swap. Waiting writers will take it over."""
+        self.id, self._failing_since = self._random.randbytes(8), math.inf
+
+    def _note_success(self) -> None:
+        self._failures, self._failing_since = 0, math.inf
+
+    def _note_failure(self, now: float) -> None:
+        """The first failure is tried again at once, since one request in a hundred fails by itself."""
+        self._failures, self._failing_since = self._failures + 1, min(self._failing_since, now)
+        pause_s = min(0.1 if self._term else 2.0, 0.02 * (2.0 ** min(self._failures - 1, 20) - 1))
+        self._rest_until = now + pause_s * self._random.uniform(0.5, 1)
+
+    # Transitions
+
+    def step(self, facts: Facts, now: float) -> list[Action]:
+        """Once it is idle, there is nothing to do until the next write."""
+        if now < (held_until := self._held_until):
+            self._held_until = -math.inf  # so that any news ends the wait
+            return [Wait(held_until)]
+        self._give_way_if_unfit(facts, now)
+        ahead = self.ahead(facts, now)
+        if (state := State.POSTING if ahead else self._state_for(facts, now)) is not self.state:
+            self._enter(state, facts, now)
+        actions = self._post_ahead(ahead, now) if ahead and now >= self._rest_until else self._act(facts, now)
+        if actions and isinstance(wait := actions[-1], Wait):
+            return [*_EARS[state], *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
+        return [*_EARS[state], *self.lag.requests(facts, now), *actions]
+
+    def ahead(self, facts: Facts, now: float) -> Facts | None:
+        """Those of the log, if the copy is behind it and another process will answer. A read is then not waited for."""
+        if (ahead := self.lag.ahead(facts, now)) and ahead.known.combining.combiner not in (b"", self.id):
+            return None if _has_lapsed(ahead, self._tuning, now) else ahead
+        return None
+
+    def _give_way_if_unfit(self, facts: Facts, now: float) -> None:
+        """Deafness counts only while it swaps, since in an outage nobody is kept out."""
+        self._deaf_since = min(self._deaf_since, now) if facts.heard.is_deaf else math.inf
+        if self._swapped_at - self._deaf_since > _LONGEST_DEAF_RUN_S:
+            self._gave_way_at, self._deaf_since = now, math.inf
+            self.abdicate()
+        elif self._term and now - self._failing_since > _BUSY_S:
+            self.abdicate()
+
+    def _state_for(self, facts: Facts, now: float) -> State:
+        known, info = facts.known, facts.known.combining
+        if info.combiner == self.id:
+            is_guests = info.guest and known.confirmed_at - known.advanced_at < info.extra_ms / 1000
+            return State.YIELDING if is_guests else State.COMBINING
+        is_open = not (info.combiner or info.guest or info.crowd) or _has_lapsed(facts, self._tuning, now)
+        is_giving_way = now < self._gave_way_at + _GIVING_WAY_S
+        if not facts.writes:
+            is_summoned = facts.heard.others or facts.heard.turn
+            is_able = self.leave_at == math.inf and self._failures + self._losses < 2 and not is_giving_way
+            return State.RACING if is_summoned and is_open and is_able else State.IDLE
+        if info.guest == self.id:
+            return State.GUEST
+        if is_giving_way:
+            return State.POSTING
+        if is_open:
+            return State.RACING
+        is_nearer = facts.distance_s and timing.is_clearly_nearer(facts.distance_s, info.distance_ms)
+        is_in_line = self._posting.rank * info.crowd < _EAGER_CHALLENGERS and now > self._gave_way_at + _UNFIT_S
+        is_claim = self._posting.is_let_down(facts, now) or (is_nearer and is_in_line and not info.guest)
+        return State.CLAIMING if is_claim else State.POSTING
+
+    def _enter(self, state: State, facts: Facts, now: float) -> None:
+        self.state, self._entered_at = state, now
+        has_role = state in (State.COMBINING, State.YIELDING)
+        self._term = (self._term or Term(facts.known.combining, self._tuning.standing_s, now)) if has_role else None
+        if state in (State.IDLE, State.POSTING):
+            self._losses = 0
+        if state is State.IDLE:
+            self._note_success()
+            self._posting.rest()
+            self.hurry()
+
+    # What each state does
+
+    def _act(self, facts: Facts, now: float) -> list[Action]:
+        if self.state is State.IDLE:
+            return []
+        if now < self._rest_until:
+            return [Wait(self._rest_until)]
+        if facts.is_outdated or facts.known.header is None:
+            return [*self._overhear(facts), Read(whole=True)]
+        age_s = now - max(self._heard_at, facts.known.confirmed_at)
+        if self._term:
+            return [self._combine(self._term, facts, now)]
+        if self.state is not State.POSTING:
+            # A near command mostly wins its second race, and its ring would overwrite that of a writer who cannot.
+            is_beaten = self._losses > (self.following_since > now and facts.latency_s < FAR_S)
+            posts = self._posting.send(facts, now) if is_beaten or self.state is State.CLAIMING else []
+            return posts + self._race(facts, age_s, now)
+        if self._must_read or (age_s > FRESH_FOR_POST_S and not all(write.sends for write in facts.writes)):
+            return [Read(whole=False)]
+        return self._posting.send(facts, now) + self._posting.watch(facts, now)
+
+    def _post_ahead(self, facts: Facts, now: float) -> list[Action]:
+        """It cannot claim the role, so it makes no read for that. If the log stands still, the copy catches up."""
+        for write in self.lag.unasked(facts):
+            write.forget_posts()
+        posts = [Send(post.writes, facts.known) for post in self._posting.send(facts, now) if isinstance(post, Send)]
+        for post in posts:
+            self.lag.note_post(post.writes, facts, now)
+        return [*posts, *(each for each in self._posting.watch(facts, now) if not isinstance(each, Read))]
+
+    def _combine(self, term: Term, facts: Facts, now: float) -> Action:
+        if self.state is State.YIELDING and now < self._heard_at + ROUND_S / 4:
+            return Wait(self._heard_at + ROUND_S / 4)
+        if self._must_read or facts.known.head is None or self.state is State.YIELDING:
+            return Read(whole=True)
+        if isinstance(action := term.next(facts, self.leave_at, now), Wait):
+            self._note_success()
+        return action
+
+    def _race(self, facts: Facts, age_s: float, now: float) -> list[Action]:
+        """A swap without the role: a racer's, a claimant's or a guest's."""
+        known, is_racer, is_claim = facts.known, self.state is State.RACING, self.state is State.CLAIMING
+        is_following = self.following_since <= now
+        is_wary = is_racer and (not is_following or any(write.is_guarded for write in facts.writes))
+        # A writer whose posts fail can get in only while a racer on a run pauses to read.
+        is_hogging = known.round % _LONGEST_RUN == 0 and self._heard_at == self._swapped_at
+        if self._must_read and now < self._reread_at:
+            return [Wait(self._reread_at)]
+        if self._must_read or not known.head or age_s > (_FRESH_S if is_wary else _FOLLOWED_FRESH_S) or is_hogging:
+            self._losses += is_racer and not known.head and now - self._heard_at < _FRESH_S  # outrun even in reading
+            return [*self._overhear(facts), Read(whole=not (is_claim and self._must_read and self._losses))]
+        # This round may be the process's last, so it first hears who is waiting, if they are few.
+        is_unread = facts.heard.is_unread or (is_claim and now == self._entered_at)
+        is_few = is_calm(known.combining.crowd) and facts.latency_s < (FAR_S if is_following else _READ_FIRST_S)
+        read_by = self._entered_at + _READ_FIRST_S if is_claim else self._heard_at + _FRESH_S / 2
+        if is_unread and is_few and now < read_by and (is_claim or _is_busy(facts)):
+            return [Wait(read_by)]
+        swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
+        return [*(self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []), swap]
+
+    def _overhear(self, facts: Facts) -> list[Action]:
+        return [Ear.BELL] if self.state is State.RACING and _is_busy(facts) else []
+
+    def _terms(self, facts: Facts, now: float) -> CombinerInfo:
+        """What a round that is made without the role tells the writers. It may take the role."""
+        known, heard, old, is_claim = facts.known, facts.heard, facts.known.combining, self.state is State.CLAIMING
+        if self.state is State.GUEST:
+            return replace(old, guest=b"", extra_ms=0)
+        crowd = max(old.crowd, heard.crowd) if is_claim else 0
+        is_needed = not is_calm(crowd) or (heard.others and (self._losses or known.is_own))
+        has_company = not known.is_own and _silence_s(facts, now) < 1 and now - self.following_since > _BUSY_S
+        is_useful = (
+            is_claim or heard.others or heard.turn or ((self._losses or has_company) and facts.distance_s < FAR_S)
+        )
+        is_free = self.following_since <= now and not any(write.is_large for write in facts.writes)
+        if not (is_needed or (is_useful and is_free)):
+            return with_guest(CombinerInfo(), heard)
+        extra_ms = timing.successors_extra_ms(old) if is_claim else 0
+        return with_guest(CombinerInfo(self.id, round(1000 * facts.distance_s), crowd, extra_ms), heard)
+
+
+def _is_busy(facts: Facts) -> bool:
+    return (header := facts.known.header) is None or facts.time - header.position.time < _BUSY_S
+
+
+def _silence_s(facts: Facts, now: float) -> float:
+    """Of the log, by the bucket's clock, when it was last heard from."""
+    header = facts.known.header
+    return facts.time - (now - facts.known.confirmed_at) - header.position.time if header else 0.0
+
+
+def _has_lapsed(facts: Facts, tuning: Tuning, now: float) -> bool:
+    """Whether those whom `head` names would have made another round by now, had they lived."""
+    info = facts.known.combining
+    due_s = tuning.standing_s if info.combiner and is_calm(info.crowd) else 0
+    return _silence_s(facts, now) > due_s + _BUSY_S + info.extra_ms / 1000 + 3 * facts.latency_s

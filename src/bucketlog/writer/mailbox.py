@@ -1,0 +1,100 @@
+"""Sends a post: to the inbox, and in a calm log to the bell too.
+
+The bell is one object that any writer overwrites with a copy of its post. Reading it costs a twelfth of a listing, and
+brings the post itself. A ring may be overwritten unheard, so it is only a short cut: the post is in the inbox too.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Stored, Unknown
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import pack
+from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn
+from bucketlog.replica.state import Known
+from bucketlog.writer import timing
+from bucketlog.writer.pending import Exposure, PendingWrites, Write
+from bucketlog.writer.vocabulary import Ending
+
+if TYPE_CHECKING:
+    from bucketlog.protocol.sealed_names import Seal
+
+REQUEST_TIMEOUT_S = 1.0
+_MOST_RUNG_BYTES = 32 << 10
+_MOST_SEALED_BYTES = 690  # in base 64, with the rest of the name, within S3's 1,024 bytes
+_TURN_LIFETIME_S = 3.0
+
+
+@lru_cache(maxsize=2)
+def seal_with(key: bytes) -> "Seal":
+    from bucketlog.protocol.sealed_names import Seal  # its library takes 15 ms to load
+
+    return Seal(key)
+
+
+class Letter:
+    """One post. Making it marks its writes as sent, so do that with no wait after `PendingWrites.ready`."""
+
+    def __init__(
+        self,
+        client: BucketClient,
+        pending: PendingWrites,
+        writes: Sequence[Write],
+        known: Known,
+        header: HeadHeader,
+        writer: bytes,
+        large_round_s: float,
+        name_key: bytes,
+        wants_answer: bool,
+    ) -> None:
+        self._client = client
+        at, crowd, now = header.position, header.combining.crowd, client.env.now()
+        posted = [write for write in writes if not write.is_large]
+        post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
+        if guest := next((write for write in writes if write.is_large), None):
+            turn_s = timing.turn_s(client.distance_s, client.latency_s, large_round_s)
+            seen = guest.seen or at
+            post.entries.append(Turn(guest.id, seen.round, seen.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s))))
+        # The combiner dates its rounds by the clock that it expires posts by, which may not have gone back with ours.
+        post.expires = max(client.time(), at.time + now - known.advanced_at)
+        post.expires += client.env.tuning.proposal_lifetime_s if posted else _TURN_LIFETIME_S + 4 * client.latency_s
+        # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
+        ahead = int(min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) / timing.ROUND_S)
+        first_id, shards = post.entries[0].id, timing.shards_for(crowd)
+        if wants_answer:  # a combiner passes over the name of one that is decided, and its answer may have been lost
+            first_id = first_id[:8] + client.env.random.randbytes(8)
+        key = self.key = names.new_post(at.round + ahead, first_id, shards, client.env.random)
+        if name_key and len(payload := pack(post)) < _MOST_SEALED_BYTES - len(client.bucket.url.encode()):
+            key = seal_with(name_key).name(key, payload)
+        self.is_name_refused = False
+        self._puts = [(key, body := post.encode(at), CREATE)]
+        self._is_bulky = len(body) > _MOST_RUNG_BYTES
+        if timing.is_calm(crowd):
+            ring = replace(post, key=self.key, entries=[] if self._is_bulky else post.entries)
+            self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
+        self._exposure = Exposure(posted, None)
+
+    async def send(self) -> Ending:
+        if self._is_bulky or len(self._puts) == 1:  # a bulky post's ring only names it, so must not arrive first
+            replies = [await self._put(*put) for put in reversed(self._puts)][::-1]
+        else:
+            replies = await asyncio.gather(*(self._put(*put) for put in self._puts))
+        *rung, posted = replies
+        if all(isinstance(reply, Unknown) and reply.hint is Hint.UNSENT for reply in replies):
+            self._exposure.undo()
+        if isinstance(posted, Unknown):
+            self._client.note_failure("post to the inbox", posted)
+            self.is_name_refused = posted.status in (400, 414)
+            return Ending.JOSTLED if posted.hint is Hint.THROTTLED else Ending.FAILED
+        return Ending.FAILED if any(isinstance(r, Unknown) and r.hint is Hint.FAILED for r in rung) else Ending.DONE
+
+    async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
+        return await self._client.with_short_timeout(
+            REQUEST_TIMEOUT_S, lambda s: self._client.bucket.put(key, body, replaces=replaces, timeout_s=s)
+        )

@@ -1,0 +1,99 @@
+"""A waiting writer's timetable: when to post, when to look for a verdict, and when the combiner is overdue. No I/O."""
+
+import math
+from random import Random
+from typing import Final
+
+from bucketlog.writer import timing
+from bucketlog.writer.timing import ROUND_S
+from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send, Wait
+
+_HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
+_IGNORED_PATIENCES: Final = 8
+
+
+class Posting:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self.rank = random.random()  # its place in line, among those who might take over
+        self._paced_until = self._sent_at = self._checked_at = -math.inf
+        self._look_at = math.inf
+        self._unanswered = -1, math.inf  # the round of the last post, and since when it has waited in that round
+        self._unanswered_posts = 0
+        self._term = b"", -math.inf  # the combiner last seen, and since when
+
+    def rest(self) -> None:
+        self.rank, self._look_at = self._random.random(), math.inf
+
+    def send(self, facts: Facts, now: float) -> list[Action]:
+        """Those never posted, or posted so long ago that the combiner may have missed them."""
+        info = facts.known.combining
+        gap_s = timing.post_gap_s(info.crowd) * facts.slowdown
+        if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
+            self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
+        due = [write for write in _first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
+        if not due:
+            return []
+        if self._unanswered[0] != facts.known.round:
+            self._unanswered, self._unanswered_posts = (facts.known.round, min(now, self._waited_from(facts))), 0
+        self._unanswered_posts += 1
+        for write in due:
+            write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
+        self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
+        # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
+        look_at = max(now + timing.first_look_s(info), min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
+        self._look_at = look_at if len(due) == len(facts.writes) else min(self._look_at, look_at)
+        return [Send(due)]
+
+    def watch(self, facts: Facts, now: float) -> list[Action]:
+        """A look if one is due, as one is at the moment when the combiner may be overdue. Then a wait."""
+        crowd, actions = facts.known.combining.crowd, list[Action]()
+        overdue_at = self._waited_from(facts) + self._patience_s(facts) + 0.002
+        is_still = timing.is_calm(crowd) and facts.known.confirmed_at > self._waited_from(facts) + timing.KEEP_ALIVE_S
+        if self._checked_at < overdue_at <= now and facts.distance_s >= timing.FAR_S and is_still:
+            self._checked_at = now
+            return [Read(whole=True)]  # which its claim would need next, at the cost of another trip
+        if now >= self._look_at or self._checked_at < overdue_at <= now:
+            actions.append(Look(timing.shared_look_s(crowd) if now >= self._look_at else now - overdue_at))
+            self._checked_at = self._checked_at if now >= self._look_at else now
+            gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s) * max(1, facts.slowdown / 2.5)
+            self._look_at = now + gap_s * self._random.uniform(0.85, 1.15)
+        if self._look_at == math.inf and any(write.sends for write in facts.writes):
+            self._look_at = now + ROUND_S
+        send_at = min(self._send_at(write, facts) for write in _first_in_line(facts))
+        return [*actions, Wait(min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf))]
+
+    def is_let_down(self, facts: Facts, now: float) -> bool:
+        """Whether the combiner has been silent for too long, or goes on making rounds without these writes."""
+        info, patience_s = facts.known.combining, self._patience_s(facts)
+        if info.combiner != self._term[0]:
+            self._term = info.combiner, now
+        # Each gets a full term: otherwise a crowd that was kept waiting deposes every successor before it can read.
+        since = facts.known.confirmed_at - _IGNORED_PATIENCES * patience_s - 10 * timing.turnaround_s(info.crowd)
+        is_ignored = self._term[1] < since and any(write.first_sent_at < since for write in facts.writes)
+        return is_ignored or facts.known.confirmed_at - self._waited_from(facts) > patience_s
+
+    def _send_at(self, write: Errand, facts: Facts) -> float:
+        resend_s = timing.resend_s(facts.known.combining, facts.distance_s, facts.latency_s) * min(write.sends, 4)
+        # While the log stands still, more posts would only crowd out the swap that they wait for.
+        posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
+        gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
+        return max(self._paced_until - _HEAD_START_S, self._sent_at + gap_s, write.sent_at + resend_s)
+
+    def _waited_from(self, facts: Facts) -> float:
+        """Since when the combiner has had a reason to make a round."""
+        known, (round, since) = facts.known, self._unanswered
+        if not timing.is_calm(known.combining.crowd):
+            return known.advanced_at
+        if round == known.round:
+            return since
+        return known.advanced_at if any(write.sends for write in facts.writes) else math.inf
+
+    def _patience_s(self, facts: Facts) -> float:
+        return timing.patience_s(facts.known.combining, self.rank, facts.distance_s, facts.latency_s)
+
+
+def _first_in_line(facts: Facts) -> list[Errand]:
+    """With those posted before the crowd grew, which may have to be withdrawn."""
+    most = timing.most_posted(facts.known.combining.crowd)
+    return [write for place, write in enumerate(facts.writes) if place < most or write.first_sent_at < math.inf]

@@ -1,0 +1,110 @@
+"""The PUT of `head`: makes one round of this process's writes and others' proposals."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Hint, Stored
+from bucketlog.errors import Corrupt, Error
+from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol.head import CombinerInfo, Head
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.proposals import Proposal
+from bucketlog.replica.log import Log
+from bucketlog.tasks import Flag
+from bucketlog.writer.pending import Exposure, PendingWrites, Write
+from bucketlog.writer.round_builder import Agenda, RoundBuilder
+from bucketlog.writer.vocabulary import Ending, Swap
+
+_SEAL_WAIT_S = 0.5
+_CROWDED_SEAL_FACTOR = 8
+
+
+class Made(NamedTuple):
+    ending: Ending
+    offered: list[Proposal] = []  # noqa: RUF012
+
+
+class Rounds:
+    """This process's tries at replacing `head`."""
+
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, pending: PendingWrites, work: Flag) -> None:
+        self._env = client.env
+        self._local = local
+        self._log, self._replica = log, log.replica
+        self._pending = pending
+        self.builder = RoundBuilder(client, local, log.replica, work)
+        self._large_round = -1  # the last that this process made for a large write
+        self._unreplaced_etag = ""  # of the head that the last failed swap named
+        self.large_round_s = 0.0  # how long the last large write's round took to build and send
+
+    async def prepare(self, head: Head, may_be_last: bool) -> None:
+        """All that may have to be waited for. A process that is about to end first sees to the sealing."""
+        await self._replica.residence.examine(head.index)
+        tuning, sealer = self._env.tuning, self.builder.sealer
+        is_crowded = head.combining.crowd >= tuning.upkeep_crowd
+        sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
+        if may_be_last:
+            await sealer.wait(_SEAL_WAIT_S)
+        if guest := next((write for write in self._pending.waiting() if write.is_large), None):
+            try:
+                if guest.large and guest.large.at.round < head.position.round:
+                    await guest.large.advance(self._log, head.position)
+            except Error as error:
+                self._abandon(guest, error)
+
+    async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> Made:
+        """Try for the round after `head`. Nothing is waited for before the request leaves."""
+        began_at, at, view = self._env.now(), head.position, self._local.view()
+        writes = self._pending.ready(at)
+        agenda, guest = self._agenda(head, writes, posted)
+        if view.position != at or (agenda.large and agenda.large.at != at):  # another process has moved the copy on
+            return Made(Ending.OUTDATED)
+        if not (agenda.proposals or swap.even_if_empty):
+            return Made(Ending.HELD_BACK)
+        try:
+            new_head, attachments = self.builder.build(head, view, agenda, recent, _info(head, agenda, swap))
+        except Error as error:
+            if guest is None:
+                raise
+            self._abandon(guest, error)
+            return Made(Ending.OUTDATED)
+        ids = {proposal.id for proposal in agenda.proposals} if writes else ()
+        exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
+        reply = await self._replica.swap(new_head, etag, attachments)
+        if guest:
+            self.large_round_s = self._env.now() - began_at
+        if isinstance(reply, Stored):
+            self._large_round = new_head.position.round if guest else self._large_round
+            return Made(Ending.DONE, agenda.proposals)
+        if reply.hint is Hint.UNSENT:
+            exposure.undo()
+        has_no_winner, self._unreplaced_etag = etag == self._unreplaced_etag, etag
+        if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
+            return Made(Ending.JOSTLED)
+        return Made(Ending.LOST if reply.hint is Hint.RACED else Ending.FAILED)
+
+    def _agenda(self, head: Head, writes: list[Write], posted: list[Proposal]) -> tuple[Agenda, Write | None]:
+        """With the large write that has the round to itself, if one does."""
+        at, guest = head.position, next((write for write in writes if write.is_large), None)
+        if guest is None or self._large_round == at.round:  # between two large rounds, everyone else gets one
+            own = [self._pending.proposal(write, at) for write in writes if not write.is_large]
+            if (agenda := self.builder.select(own + posted, head.index.floor)).proposals or guest is None:
+                return agenda, None
+        return Agenda([self._pending.proposal(guest, at)], large=guest.large), guest
+
+    def _abandon(self, guest: Write, error: Error) -> None:
+        """A large write's trouble is its own."""
+        if isinstance(error, Corrupt):
+            raise error
+        guest.withdraw(error)
+
+
+def _info(head: Head, agenda: Agenda, swap: Swap) -> CombinerInfo:
+    if agenda.large is None:
+        return swap.info
+    if agenda.large.keeps_turn and head.combining.guest:
+        return head.combining
+    absorb_ms = round(1000 * agenda.large.absorb_s)  # or the combiner would be deposed by others who are no quicker
+    return replace(swap.info, extra_ms=swap.info.extra_ms + absorb_ms) if swap.info.combiner else swap.info

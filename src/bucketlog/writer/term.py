@@ -1,0 +1,60 @@
+"""One spell as the combiner: when its next round is due, and what that round tells the writers. No I/O."""
+
+import math
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.writer.timing import KEEP_ALIVE_S, MOST_EXTRA_MS, ROUND_S, is_calm
+from bucketlog.writer.vocabulary import Facts, Heard, Swap, Wait
+
+_LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapping
+_COUNTING_S: Final = 1.0  # until then, it is too soon to have heard from everyone
+_STARVED_S: Final = 0.5
+_EXTRA_KEPT: Final = 0.93  # from one round to the next
+
+
+class Term:
+    def __init__(self, inherited: CombinerInfo, standing_s: float, now: float) -> None:
+        self._standing_s = standing_s
+        self._began_at = self._swapped_at = now
+        self._inherited_crowd = inherited.crowd
+        self._extra_ms = 0 if inherited.guest else inherited.extra_ms
+        self._awaited_since = math.inf  # for its next round
+        self._round_s = 0.0  # how long the last was awaited
+
+    def note_round(self, now: float) -> None:
+        self._round_s, self._swapped_at, self._awaited_since = now - self._awaited_since, now, math.inf
+
+    def next(self, facts: Facts, leave_at: float, now: float) -> Swap | Wait:
+        heard, old = facts.heard, facts.known.combining
+        crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
+        retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + self._standing_s)
+        may_leave = leave_at < math.inf and not (heard.is_unread or replace(old, crowd=crowd).is_shared)
+        is_needless = heard.lone_posts >= _LONE_POSTS and not (facts.writes or heard.turn)
+        is_heir = not is_calm(self._inherited_crowd)  # perhaps every host is starved, and each handover costs
+        is_starved = not is_calm(old.crowd) and facts.starved_s > _STARVED_S * (8 if is_heir else 1)
+        if now >= retire_at or may_leave or is_needless or is_starved:  # a crowd's first in line takes over
+            return Swap(CombinerInfo(crowd=0 if is_calm(crowd) else crowd), True, leave_at < math.inf)
+        has_work = bool(facts.writes or heard.others or heard.turn)
+        is_awaited = has_work or old.guest or not is_calm(max(crowd, old.crowd))
+        alive_at = max(self._swapped_at, heard.last_post_at if is_calm(old.crowd) else -math.inf) + KEEP_ALIVE_S
+        if not (has_work or (is_awaited and now >= alive_at)):
+            self._awaited_since = math.inf
+            look_at = now + ROUND_S if leave_at < math.inf else math.inf  # to see whether the crowd has gone
+            return Wait(min(alive_at if is_awaited else retire_at, look_at))
+        self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
+        distance_ms = min(round(1000 * facts.distance_s), old.distance_ms + is_calm(crowd))  # a crowd slows anybody
+        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now))
+        return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))
+
+    def _extra(self, now: float) -> int:
+        """An overloaded combiner asks for patience, since a successor would be no quicker."""
+        slow_ms = 1000 * (max(now - self._awaited_since, self._round_s) - KEEP_ALIVE_S - ROUND_S)
+        self._extra_ms = min(MOST_EXTRA_MS, int(max(_EXTRA_KEPT * self._extra_ms, 2 * slow_ms)))
+        return self._extra_ms
+
+
+def with_guest(info: CombinerInfo, heard: Heard) -> CombinerInfo:
+    return replace(info, guest=heard.turn[0], extra_ms=heard.turn[1]) if heard.turn else info

@@ -1,0 +1,109 @@
+"""The timing that writers and their combiner expect of each other. There is no I/O here: only formulas.
+
+They follow from the time of a round, a process's distance from the bucket, and S3's two rate limits.
+"""
+
+import math
+from typing import Final
+
+from bucketlog.protocol import names
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.tuning import Tuning
+
+ROUND_S: Final = 0.07  # a swap at S3's latency, and the judging before it
+KEEP_ALIVE_S: Final = 3 * ROUND_S  # a combiner that keeps anyone waiting starts a round at least this often
+FAR_S: Final = 0.1  # from the bucket
+LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is sent again
+FRESH_FOR_POST_S: Final = 2.5  # a header that is older does not say where a listing would find a post
+LINGER_S: Final = 2.0  # how long a combiner serves several writers after it is closed
+MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
+
+_POSTS_PER_S: Final = 3350  # of the 3,500 writes that one S3 partition allows
+_LOOKS_PER_S: Final = 12_000  # that a crowd wants. A machine's writers share theirs, so the bucket sees a third
+_RINGING_CROWD: Final = 40  # a larger one would only overwrite one another's rings
+_SHARDED_CROWD: Final = 100
+_BACKLOG: Final = 4000  # proposals, which take a combiner under a second
+_LEAST_POSTED: Final = 3
+_CHALLENGERS_PER_S: Final = 200
+_MOST_GUESSED_MS: Final = 800  # of extra time from takeovers alone, since those deposed may have been dead, not slow
+
+
+def is_calm(crowd: int) -> bool:
+    """Whether writers ring the bell. If not, the combiner lists the inbox without a pause."""
+    return crowd < _RINGING_CROWD
+
+
+def bell_gap_s(crowd: int, tuning: Tuning) -> float:
+    """Between the combiner's reads of the bell. The more writers, the sooner each ring is overwritten."""
+    return tuning.listen_gap_s / min(tuning.bell_factor, max(1, crowd / 2))
+
+
+def shards_for(crowd: int) -> int:
+    """A long listing is slow, so a large crowd spreads its posts. A small one spares the cost of listing many."""
+    return names.INBOX_SHARDS if crowd >= _SHARDED_CROWD else 1
+
+
+def post_gap_s(crowd: int) -> float:
+    """Between one writer's posts, on average. This is what keeps a burst under the bucket's limits."""
+    return crowd / _POSTS_PER_S
+
+
+def most_posted(crowd: int) -> int:
+    """Of one writer's undecided writes. The rest wait in line behind them, so the combiner's backlog is bounded."""
+    return max(_LEAST_POSTED, _BACKLOG // max(4, crowd))
+
+
+def first_look_s(info: CombinerInfo) -> float:
+    """After a post leaves. A look crosses the same link, so this does not depend on the writer's distance."""
+    heard_s = ROUND_S / 4 if info.crowd and is_calm(info.crowd) else 1.5 * ROUND_S  # a new combiner has counted nobody
+    return heard_s + ROUND_S + 2 * max(0, info.distance_ms / 1000 - 0.01) + info.crowd / _LOOKS_PER_S / 2
+
+
+def look_gap_s(crowd: int, waited_s: float, distance_s: float) -> float:
+    """Between later looks. It grows, so that a long wait costs few requests."""
+    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 4)), crowd / _LOOKS_PER_S)
+
+
+def shared_look_s(crowd: int) -> float:
+    """How old a neighbour's poll may be, to serve in place of a look."""
+    return ROUND_S / 5 if is_calm(crowd) else ROUND_S
+
+
+def turnaround_s(crowd: int) -> float:
+    """What a crowd adds to the time from one of a writer's posts to its next."""
+    return post_gap_s(crowd) + crowd / _LOOKS_PER_S
+
+
+def resend_s(info: CombinerInfo, distance_s: float, latency_s: float) -> float:
+    """This long after a post was stored, with no verdict, the combiner has probably missed it."""
+    if is_calm(info.crowd):
+        return 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + max(distance_s / 2, latency_s - distance_s)
+    return LOOKBACK_S + max(0.5, 8 * latency_s) + 2 * turnaround_s(info.crowd)
+
+
+def patience_s(info: CombinerInfo, rank: float, distance_s: float, latency_s: float) -> float:
+    """How long `head` may stand still before a waiting writer takes over. `rank` is its place in line, from 0 to 1.
+
+    The number of challengers starts near one and doubles with each round's time, up to a bound. Near ones go first.
+    """
+    ahead = rank * max(4, info.crowd)
+    stagger_s = max(ROUND_S * math.log2(1 + ahead), ahead / _CHALLENGERS_PER_S) + distance_s / 2
+    if not (info.combiner or info.guest):
+        return stagger_s
+    swap_s = max(2 * ROUND_S + 3 * info.distance_ms / 1000, 3 * (latency_s - distance_s))  # it may be as slow as we are
+    return KEEP_ALIVE_S + swap_s + info.extra_ms / 1000 + stagger_s
+
+
+def successors_extra_ms(old: CombinerInfo) -> int:
+    """It must read every post again. Without more time, each takeover on an overloaded fleet would cause the next."""
+    inherited_ms = 0 if old.guest else min(MOST_EXTRA_MS, old.extra_ms)
+    return max(inherited_ms, min(_MOST_GUESSED_MS, inherited_ms + min(500, 15 * old.crowd)))
+
+
+def turn_s(distance_s: float, latency_s: float, last_round_s: float) -> float:
+    """For a guest to see that the round is its own, read `head`, and swap it."""
+    return 6 * ROUND_S + 4 * max(distance_s, latency_s) + 2 * last_round_s
+
+
+def is_clearly_nearer(distance_s: float, than_ms: int) -> bool:
+    return 1.5 * distance_s + 0.02 < than_ms / 1000

@@ -1,0 +1,115 @@
+"""What the writer's machine is told, and what it can ask its driver to do."""
+
+import enum
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.replica.state import Known
+
+
+class Errand:
+    """One waiting write, as the machine sees it."""
+
+    sent_at = -math.inf  # when its last post was stored; infinite while one is on its way
+    first_sent_at = math.inf
+    sends = 0
+
+    @property
+    def is_large(self) -> bool:
+        return False
+
+    @property
+    def is_guarded(self) -> bool:
+        return False
+
+    @property
+    def is_withdrawn(self) -> bool:
+        """Or for another reason to be posted anew."""
+        return self.first_sent_at < math.inf and not self.sends
+
+    def forget_posts(self) -> None:
+        """They no longer say what is wanted, so the next is due at once."""
+        self.sent_at, self.sends = -math.inf, 0
+
+
+class Heard(NamedTuple):
+    """What the inbox holds."""
+
+    others: int = 0  # proposals that are waiting
+    turn: tuple[bytes, int] | None = None  # the next writer that wants a round of its own, and for how many ms
+    crowd: int = 0
+    last_post_at: float = -math.inf
+    lone_posts: int = 0  # in a row from one writer
+    is_unread: bool = False  # the first answers to its listening are still to come
+    is_deaf: bool = False  # reads of the bell, the listing or posts keep failing
+
+
+class Facts(NamedTuple):
+    known: Known
+    writes: Sequence[Errand] = ()
+    heard: Heard = Heard()
+    time: float = 0.0  # by the bucket's clock
+    distance_s: float = 0.0
+    latency_s: float = 0.0
+    slowdown: float = 1.0
+    is_outdated: bool = False  # the copy is damaged, or is not where `known` says
+    starved_s: float = 0.0  # for how long its host has kept it from serving a crowd
+    download_s: float = 0.0  # how long polls take, if they are bringing much
+
+
+class Ending(enum.Enum):
+    """Of a swap, or a post."""
+
+    DONE = enum.auto()
+    HELD_BACK = enum.auto()  # nothing was ready to be decided
+    OUTDATED = enum.auto()  # nothing was sent, since the head in hand is an old one
+    LOST = enum.auto()  # a race
+    JOSTLED = enum.auto()  # by rivals, and perhaps nobody won. Some stores also limit the writes of one object
+    FAILED = enum.auto()
+
+
+class Ear(enum.Enum):
+    """How to listen for other writers."""
+
+    DEAF = enum.auto()
+    BELL = enum.auto()  # read it once, while getting on with the next action
+    GLANCE = enum.auto()  # list the inbox once, and fetch the posts if they are few
+    SERVE = enum.auto()
+
+
+class Send(NamedTuple):
+    writes: Sequence[Errand]
+    ahead: Known | None = None  # of the copy. If so the post is made there, and asks for an answer
+
+
+class Peek(NamedTuple):
+    """Read the header of `head`, and none of its rounds."""
+
+
+class Ask(NamedTuple):
+    """Fetch the answer that is named for this write."""
+
+    write: Errand
+
+
+class Look(NamedTuple):
+    max_age_s: float
+
+
+class Read(NamedTuple):
+    whole: bool
+
+
+class Swap(NamedTuple):
+    info: CombinerInfo
+    even_if_empty: bool = False
+    may_be_last: bool = False  # of this process
+
+
+class Wait(NamedTuple):
+    until: float
+
+
+Action = Ear | Send | Peek | Ask | Look | Read | Swap | Wait  # only the last of a step takes time

@@ -1,0 +1,69 @@
+"""Other writers' proposals, from when they are found until a round decides them. There is no I/O here."""
+
+import math
+from collections.abc import Iterable
+
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.proposals import Post, Proposal, Turn
+from bucketlog.writer import timing
+
+
+class WaitingRoom:
+    def __init__(self) -> None:
+        self._proposals: dict[bytes, tuple[Proposal, float]] = {}  # by id, each with its expiry
+        self._turns: dict[bytes, tuple[Turn, float]] = {}  # by writer, in the order of asking
+        self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
+        self.last_post_at = -math.inf
+        self.last_writer = b""
+        self.lone_posts = 0  # in a row from that writer, who could have swapped instead
+
+    def __len__(self) -> int:
+        return len(self._proposals)
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._proposals or self._turns)
+
+    def admit(self, post: Post, now: float) -> None:
+        for entry in post.entries:
+            if isinstance(entry, Turn):
+                self._turns[post.writer] = entry, post.expires
+            else:
+                self._proposals[entry.id] = entry, post.expires
+        self._heard_at.pop(post.writer, None)
+        self._heard_at[post.writer] = self.last_post_at = now
+        self.lone_posts = self.lone_posts + 1 if post.writer == self.last_writer and not post.wants_answer else 1
+        self.last_writer = post.writer
+
+    def prune(self, recent: RecentRounds, time: float) -> None:
+        """Keep what can still be decided. One that has seen a later round than `recent` may yet be."""
+
+        def is_open(entry: Proposal | Turn, expires: float) -> bool:
+            return expires > time and (recent.proves_undecided(entry) or entry.seen_round > recent.last_round)
+
+        self._proposals = {id: held for id, held in self._proposals.items() if is_open(*held)}
+        self._turns = {writer: held for writer, held in self._turns.items() if is_open(*held)}
+
+    def proposals(self) -> list[Proposal]:
+        return [proposal for proposal, _ in self._proposals.values()]
+
+    def next_turn(self) -> tuple[bytes, int] | None:
+        return next(((writer, turn.ms) for writer, (turn, _) in self._turns.items()), None)
+
+    def served(self, proposals: Iterable[Proposal], guest: bytes) -> None:
+        for proposal in proposals:
+            if not proposal.writer:
+                self.lone_posts = 0
+            elif (held := self._proposals.get(proposal.id)) and held[0] is proposal:
+                del self._proposals[proposal.id]
+        self._turns.pop(guest, None)
+
+    def crowd(self, now: float, extra_s: float) -> int:
+        """The writers heard from within the time that one of them takes to post again, or still waiting.
+
+        Those that are kept waiting for `extra_s` do not post, but are still there.
+        """
+        since = now - timing.post_gap_s(len(self._heard_at)) - 4 * timing.ROUND_S - extra_s
+        while self._heard_at and self._heard_at[writer := next(iter(self._heard_at))] < since:
+            del self._heard_at[writer]
+        return max(len(self._heard_at), len({proposal.writer for proposal, _ in self._proposals.values()}))

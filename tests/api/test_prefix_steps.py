@@ -1,0 +1,54 @@
+"""A prefix that one commit cannot hold is deleted in several."""
+
+import pytest
+
+from bucketlog import Unfinished
+from bucketlog.protocol import documents
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+KEYS = 20_000
+
+
+async def filled(world):
+    node = await world.start("node")
+    await node.run(node.db.commit(put={f"r/{n:05}": n for n in range(KEYS)} | {"r": 0, "s": 0}))
+    await node.run(node.db.snapshot())
+    return node
+
+
+async def keys_of(node):
+    return list((await node.db.scan()).keys())
+
+
+@pytest.mark.parametrize(("limit", "most"), [("MAX_COMMIT_RECORDS", KEYS - 1), ("MAX_COMMIT_BYTES", 7 * KEYS - 1)])
+@virtual
+async def test_each_step_is_reported(monkeypatch, limit, most):
+    with World() as world:
+        node, steps = await filled(world), []
+        monkeypatch.setattr(documents, limit, most)
+        saved = await node.run(node.db.delete_prefix("r/", on_step=steps.append))
+        assert saved.deleted == KEYS and await node.run(keys_of(node)) == ["r", "s"]
+        counts = [step.deleted for step in steps]
+        assert len(counts) > 1 and counts == sorted(set(counts)) and counts[-1] < KEYS
+
+
+@virtual
+async def test_what_fits_takes_one_commit(monkeypatch):
+    with World() as world:
+        node, steps = await filled(world), []
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS)
+        assert (await node.run(node.db.delete_prefix("r/", on_step=steps.append))).deleted == KEYS
+        assert steps == []
+
+
+@virtual
+async def test_an_outage_between_steps_says_how_far_it_got(monkeypatch):
+    with World() as world:
+        node = await filled(world)
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS - 1)
+        with pytest.raises(Unfinished) as stopped:
+            await node.run(node.db.delete_prefix("r/", on_step=lambda _: world.bucket.inject("internal")))
+        world.bucket.heal()
+        rest = (await node.run(node.db.delete_prefix("r/"))).deleted
+        assert f"It deleted {KEYS - rest:,} records" in str(stopped.value)

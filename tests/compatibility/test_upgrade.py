@@ -1,0 +1,366 @@
+"""What c3467f6 left, before, during and after `upgrade`. `write_places.py` made it."""
+
+import asyncio
+import io
+import json
+import shutil
+import tarfile
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import pytest
+from upkeep_helpers import head_of, recover, until
+from write_places import BACKUP, FIRST, HOME, NEW, SMALL, describe
+
+from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, Unavailable, Unfinished, aio
+from bucketlog.api.database import checkout_of
+from bucketlog.jobs import keys
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
+from bucketlog.protocol.frames import Note
+from bucketlog.protocol.proposals import Request, new_id
+from bucketlog.protocol.records import Writes
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+
+@asynccontextmanager
+async def released(state="settled", format=1):
+    with World(tuning=SMALL) as world:
+        with tarfile.open(Path(__file__).with_name(f"places-{format}.tar.gz")) as archive:
+            archive.extractall(root := world.folder / "fixture", filter="data")
+        expected = json.loads((root / "expected.json").read_text())
+        await asyncio.sleep(expected["time"] + 5 - world.bucket.time())
+        for path in sorted((root / state).rglob("*")):
+            if path.is_file():
+                place, *key = path.relative_to(root / state).parts
+                world.bucket.place(f"s3://virtual/{place}").write("/".join(key), path.read_bytes())
+        for name in "away", "checkout":
+            shutil.copytree(root / name, world.machine(name).path, dirs_exist_ok=True)
+        yield world, expected["store"]
+
+
+async def start_at(world, name, url):
+    node = world.machine(name).new_node()
+    node.bucket = world.bucket.place(url).client(node.name)
+    if not any(node.machine.path.iterdir()):
+        await node.run(node.join())
+    await node.run(node.open(follow=False))
+    return node
+
+
+def contents(world):
+    places = world.bucket.places.values()
+    return {(it.url, key): it.read(key) for it in places for key in it.objects if not key.startswith("probe/")}
+
+
+async def assert_whole(db, expected, added=()):
+    """`added` has the messages of the commits that have been made since."""
+    await db.sync()
+    found = await describe(db)
+    assert [message for _, _, message, _ in found["log"][: len(added)]] == list(added)
+    assert found | {"log": found["log"][len(added) :]} == expected
+
+
+class OldHolders:
+    """They renew their heartbeats as format 1 did, until a renewal is refused."""
+
+    def __init__(self, world):
+        self.tasks = [asyncio.create_task(self._renew(world, key)) for key in world.bucket.keys("leases/0")]
+
+    async def _renew(self, world, key):
+        envelope = unwrap_first(Kind.HEARTBEAT, body := world.bucket.read(key))
+        for counter in range(1000, 10**6):
+            if world.bucket.read(key) != body:
+                return
+            body = wrap(Kind.HEARTBEAT, envelope.store_id, NO_LINEAGE, envelope.payload[:-8] + counter.to_bytes(8), 1)
+            world.bucket.write(key, body)
+            await asyncio.sleep(5)
+
+    @property
+    def have_stopped(self):
+        return all(task.done() for task in self.tasks)
+
+
+class OldCombiner:
+    """It makes one round of format 1 straight after another, unless the bell asks it for a turn."""
+
+    def __init__(self, world, gives_turns):
+        self.rounds = 0
+        self.task = asyncio.create_task(self._run(world, gives_turns))
+
+    async def _run(self, world, gives_turns):
+        heard, stored = world.bucket.read(names.BELL), world.bucket.read("head")
+        index = stored[stored.rindex(b"BKLG") :]
+        while (head := head_of(world)).format == 1:
+            id = new_id(head.position.round, 1, world.bucket.random)
+            new = head.then_noting(id, Note(message="old"), head.index, world.bucket.time(), SMALL)
+            at, frames = new.position, b"".join(frame.data for frame in reversed(new.unsealed()))
+            front = wrap(Kind.FRONT, at.store_id, at.lineage, pack([at, [], 1.0, len(frames)]), 1)
+            world.bucket.write("head", front + frames + index)
+            self.rounds += 1
+            if gives_turns and heard != (heard := world.bucket.read(names.BELL)):
+                ring = unwrap_first(Kind.POST, heard)
+                _, expires, proposals, newer, turn, turn_ms = msgspec.msgpack.decode(ring.payload)
+                assert (ring.version, proposals, newer, turn[4]) == (1, [], [], None) and expires > world.bucket.time()
+                await asyncio.sleep(turn_ms / 1000)
+            await asyncio.sleep(0.25)
+
+
+@virtual
+async def test_before_the_upgrade_everything_is_read_and_nothing_is_written():
+    async with released() as (world, expected):
+        before, db = contents(world), (await world.start("checkout")).db
+        await assert_whole(db, expected)
+        await assert_whole((await world.start("new")).db, expected)
+        await db.verify(bucket=True)
+        await db.gc(dry_run=True)
+        watching = asyncio.ensure_future(anext(db.watch("never")))
+        await asyncio.sleep(700)  # past the holders' TTLs, and long enough for upkeep and a census
+        for write in [
+            partial(db.put, "k", 1),
+            partial(db.put, "k", "x" * 5000),
+            partial(db.import_file, io.BytesIO(b'{"key": "k", "value": "%s"}\n' % (b"x" * 50_000))),
+            partial(db.jobs.submit, "square"),
+            partial(db.jobs.cancel, "running"),
+            partial(db.work, {"square": len}),
+            partial(db.set_poll_budget, 5),
+            partial(db.rewind, 5),
+            partial(db.gc, keep_history=0),
+            partial(db.backup, BACKUP),
+            partial(db.move, NEW),
+            db.lease("deploy").__aenter__,
+            db.runners.list,
+            db.snapshot,
+        ]:
+            with pytest.raises(NeedsUpgrade, match="Run `bucketlog upgrade`"):
+                await write()
+        assert (await db.upgrade(dry_run=True)).from_format == 1
+        assert contents(world) == before
+        watching.cancel()
+
+
+@virtual
+async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
+    async with released() as (world, expected):
+        follower, owner, before = await world.start("checkout"), await world.start("owner"), contents(world)
+        last, done = head_of(world).position.commit, await owner.db.upgrade(force=True)
+        assert (done.from_format, done.to_format, done.commit) == (1, 2, last + 1)
+        changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
+        assert changed == {"head", *world.bucket.keys("leases/0")} and before.keys() == contents(world).keys()
+        assert world.bucket.count("PUT", "head") == 1
+        await follower.db.sync()
+        assert not [it for it in world.bucket.requests if it.client == follower.name and "/parts/" in it.key]
+        for db in follower.db, (await world.start("new")).db, (await start_at(world, "away", FIRST)).db:
+            await assert_whole(db, expected, ["upgrade to format 2"])
+        assert (await follower.db.commit(add={"count": 1})).commit == done.commit + 1
+        await follower.db.verify(bucket=True)
+        assert (await owner.db.jobs.show("finished")).attempts[0].outcome == "done"
+
+        before, again = contents(world), await owner.db.upgrade()
+        assert (again.from_format, again.holders) == (2, []) and contents(world) == before
+        await owner.db.backup(BACKUP)
+        assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
+
+
+@virtual
+async def test_it_waits_for_live_holders_and_not_for_dead_ones():
+    async with released() as (world, _):
+        db, holders, told = (await world.start("checkout")).db, OldHolders(world), []
+        with pytest.raises(LeaseHeld, match=r"runner .* still holds the lease of job 'running', and 1 more"):
+            await db.upgrade(wait=100, on_wait=told.append)
+        assert {(it.kind, it.name) for it in told[-1]} == {("job", "running"), ("lock", "deploy")}
+        assert head_of(world).format == 1 and not any(task.done() for task in holders.tasks)
+        for task in holders.tasks:
+            task.cancel()
+        began_at = true_time()
+        assert (await db.upgrade()).holders == [] and 20 < true_time() - began_at < 35
+
+
+@virtual
+async def test_forced_it_stops_the_holders_and_their_work_passes_on_after_a_ttl():
+    async with released() as (world, _):
+        db, holders, runs = (await world.start("checkout")).db, OldHolders(world), []
+        assert len((await db.upgrade(force=True)).holders) == 2
+        began_at = true_time()
+        async with db.lease("deploy", wait=None):
+            assert holders.have_stopped and true_time() - began_at >= 30
+
+        async def square(job):
+            runs.append(job.id)
+
+        await db.work({"square": square}, until_idle=True)
+        assert sorted(runs) == ["running", "waiting"]
+
+
+@virtual
+async def test_a_second_run_leaves_the_heartbeats_of_this_release_alone():
+    async with released() as (world, _):
+        db = (await world.start("checkout")).db
+        await db.upgrade(force=True)
+        async with db.lease("new", ttl=3) as lease:
+            await asyncio.sleep(5)
+            other = await world.start("other", follow=False)
+            await other.db.upgrade()
+            assert not world.bucket.count("PUT", "leases/", other.name)
+            lease.check()
+
+
+@pytest.mark.parametrize("fault", ["hang", "hang_reply"])
+def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(fault):
+    @virtual
+    async def attempt(requests):
+        async with released() as (world, expected):
+            doomed, holders = await world.start("checkout", follow=False), OldHolders(world)
+            hang = world.bucket.inject(fault, client=doomed.name, skip=requests)
+            working = doomed.spawn(doomed.db.upgrade(force=True))
+            await until(lambda: working.done() or hang.fired)
+            doomed.crash()
+            world.bucket.heal()
+            await asyncio.sleep(1)
+            db, is_upgraded = (await world.start("checkout", follow=False)).db, head_of(world).format == 2
+            await assert_whole(db, expected, ["upgrade to format 2"] * is_upgraded)
+            await db.upgrade(force=True)
+            await assert_whole(db, expected, ["upgrade to format 2"])
+            await asyncio.sleep(6)
+            assert holders.have_stopped and await db.put("k", 1)
+            return bool(hang.fired), is_upgraded
+
+    endings = [attempt(0)]
+    while endings[-1][0]:
+        endings.append(attempt(len(endings)))
+    assert {(True, False), (True, True)} < set(endings)
+
+
+@virtual
+async def test_it_names_the_schedules_of_the_first_release_until_they_are_applied():
+    async with released() as (world, _):
+        db = (await world.start("checkout")).db
+        assert (await db.upgrade(force=True)).stopped_schedules == []
+        await checkout_of(db).commit(Request(Writes([keys.MARK + b"nightly"], [b"%d" % world.bucket.time()])))
+        assert (await db.upgrade()).stopped_schedules == ["nightly"]
+        await db.apply({"nightly": JobDefinition(function=len, schedule="0 3 * * *")})
+        assert (await db.upgrade()).stopped_schedules == []
+
+
+@virtual
+async def test_two_upgrades_at_once_make_one_commit():
+    async with released() as (world, expected):
+        a, b = await world.start("a"), await world.start("b")
+        await asyncio.gather(a.db.upgrade(force=True), b.db.upgrade(force=True))
+        await assert_whole(a.db, expected, ["upgrade to format 2"])
+
+
+@virtual
+async def test_a_swap_whose_reply_is_lost_is_never_reported_as_unwritten():
+    async with released() as (world, _):
+        db = (await world.start("checkout", follow=False)).db
+        world.bucket.on_write = lambda key, _: key == "head" and world.bucket.inject("slow_down")
+        world.bucket.inject("hang_reply", "PUT", "head")
+        with pytest.raises(Unfinished, match="Run `bucketlog upgrade` again"):
+            await db.upgrade(force=True)
+
+
+@pytest.mark.parametrize("gives_turns", [True, False])
+@virtual
+async def test_from_far_away_it_takes_a_turn_from_busy_writers_and_loses_none_of_their_commits(gives_turns):
+    async with released() as (world, expected):
+        db = (await world.start("checkout", follow=False, timeout=5)).db
+        world.bucket.distances_s["checkout"] = 0.4
+        combiner = OldCombiner(world, gives_turns)
+        if not gives_turns:
+            with pytest.raises(Unfinished, match="stop them, or upgrade from nearer"):
+                await db.upgrade(force=True)
+            combiner.task.cancel()
+        await db.upgrade(force=True)
+        await assert_whole(db, expected, ["upgrade to format 2", *["old"] * combiner.rounds])
+        with suppress(asyncio.CancelledError):
+            await combiner.task
+
+
+@virtual
+async def test_an_old_post_is_never_saved_and_holds_nobody_up():
+    async with released() as (world, _):
+        nodes = [await world.start(f"writer{n}") for n in range(6)]
+        await nodes[0].db.upgrade(force=True)
+        at = head_of(world).position
+        id = new_id(at.round, 512, world.bucket.random)
+        proposal = [id, at.round, at.chain, "old", Request(Writes([b"old"], [b"1"]))]
+        for entry in proposal, [0, *proposal]:
+            body = wrap(Kind.POST, at.store_id, at.lineage, pack([b"w", world.bucket.time() + 60, [entry]]), 1)
+            for key in names.BELL, names.new_post(at.round + 3, id, 1, world.bucket.random):
+                world.bucket.write(key, body)
+            for _ in range(5):
+                await asyncio.gather(*(node.db.commit(add={"n": 1}) for node in nodes))
+        assert world.bucket.count("GET", "inbox/0/") and not (await nodes[0].db.outcome(id.hex())).saved
+        await nodes[0].db.sync()
+        assert not await nodes[0].db.get("old") and (await nodes[0].db.get("n")).value == 60
+
+
+@virtual
+async def test_an_old_backup_is_read_copied_and_recovered_from_but_not_upgraded():
+    async with released() as (world, expected):
+        node = await start_at(world, "reader", BACKUP)
+        await assert_whole(node.db, expected)
+        for refused in node.db.upgrade(force=True), node.db.put("k", 1):
+            with pytest.raises(NotLive, match="is a backup"):
+                await refused
+        await node.db.backup("s3://virtual/second")
+        world.bucket.objects.clear()
+        helper = node.machine.new_node()
+        done = await aio.recover(node.machine.path, to=NEW, environment=helper.env, bucket=node.bucket)
+        assert "format 2" in done.finding
+        db = (await start_at(world, "new", NEW)).db
+        found = await describe(db)
+        assert [found[it] == expected[it] for it in ("records", "schedules")] == [True, True] and await db.put("k", 1)
+
+
+@pytest.mark.parametrize("loss", ["deleted", "damaged"])
+@virtual
+async def test_a_store_that_lost_its_old_head_is_recovered(loss):
+    async with released() as (world, expected):
+        node, old = await world.start("checkout", follow=False), head_of(world)
+        if loss == "deleted":
+            await node.db.sync()
+            node = await world.start("joined", follow=False)
+            world.bucket.delete("head")
+        else:
+            world.bucket.write("head", b"x" + world.bucket.read("head")[1:])
+        assert "format 2" in (await recover(node)).finding
+        assert (await describe(db := (await world.start("new")).db))["records"] == expected["records"]
+        assert loss == "deleted" or head_of(world).index.lineages[:-1] == old.index.lineages
+        assert await db.put("k", 1)
+
+
+@virtual
+async def test_an_old_checkout_that_has_only_read_can_recover_the_store():
+    async with released() as (world, expected):
+        (world.machine("checkout").path / ".bucketlog/home").unlink()  # the first release made no such note
+        await (await world.start("owner", follow=False)).db.upgrade(force=True)
+        await (reader := await world.start("checkout", follow=False)).db.sync()
+        world.bucket.delete("head")
+        assert "format 2" not in (await recover(reader)).finding
+        assert (await describe((await world.start("new")).db))["records"] == expected["records"]
+
+
+@virtual
+async def test_an_old_move_that_was_killed_is_finished():
+    async with released("moving") as (world, expected):
+        db = (await world.start("checkout", follow=False, timeout=10)).db
+        with pytest.raises(Unavailable, match=f"run `bucketlog move {NEW}` again"):
+            await db.upgrade()
+        await db.move(NEW)
+        for each in db, (await start_at(world, "away", FIRST)).db:
+            await assert_whole(each, expected, [f"move from {HOME} to {NEW}"])
+        assert await db.put("k", 1)
+
+
+@virtual
+async def test_this_format_has_a_fixture_that_opens_whole_and_takes_writes():
+    async with released(format=FORMAT_VERSION) as (world, expected):
+        for name, url in ("checkout", HOME), ("new", HOME), ("reader", BACKUP), ("away", FIRST):
+            await assert_whole(db := (await start_at(world, name, url)).db, expected)
+        assert (await db.commit(add={"count": 1})).totals == {"count": 31}

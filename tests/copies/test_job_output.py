@@ -1,0 +1,141 @@
+"""Jobs' shared output goes wherever the store does."""
+
+import asyncio
+
+import pytest
+from places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
+from upkeep_helpers import ON_REQUEST
+
+from bucketlog import JobDefinition, Unavailable, Unfinished
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+TEXT = "said" * 100
+
+
+async def failing(job):
+    raise RuntimeError(TEXT)
+
+
+async def run_job(world, id):
+    """On a machine of its own, since a runner keeps a copy."""
+    db = (await world.start("runner")).db
+    await db.jobs.submit("job", id=id)
+    await db.work({"job": JobDefinition(function=failing, share_output=True, attempts=1)}, ttl=3, until_idle=True)
+    await db.close()
+
+
+def outputs(place):
+    return {key: body for key, body in contents(place).items() if key.startswith("output/")}
+
+
+@pytest.mark.parametrize("source", ["backup", "backup on another server", "store that lost its head"])
+@virtual
+async def test_a_recovered_store_has_its_jobs_output(source):
+    with World(tuning=ON_REQUEST) as world:
+        a, endpoint = await world.start("a", follow=False), FAR if "server" in source else None
+        await run_job(world, "one")
+        if "backup" in source:
+            await a.db.backup(BACKUP, endpoint=endpoint)
+            a = await start_at(world, "b", BACKUP, endpoint, follow=False)
+            world.bucket.objects.clear()
+        else:
+            await a.db.sync()
+            world.bucket.delete("head")
+        await recover_to(a, NEW, force=bool(endpoint))
+        assert TEXT in (await (await start_at(world, "c", NEW, endpoint)).db.jobs.show("one")).attempts[0].error
+
+
+@pytest.mark.parametrize("times", [4, None])
+@pytest.mark.parametrize("fault", ["missing", "corrupt_body", "stuck_bit", "short_body"])
+@pytest.mark.parametrize("errand", ["backup", "move"])
+@virtual
+async def test_a_failed_read_of_an_output_never_passes_for_it(errand, fault, times):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await run_job(world, "one")
+        world.bucket.inject(fault, "GET", "output/", count=times)
+        if times is None:
+            with pytest.raises(Unavailable):
+                await getattr(a.db, errand)(NEW)
+            assert open_places(world) == [HOME]
+            world.bucket.heal()
+        await getattr(a.db, errand)(NEW)
+        assert outputs(world.bucket.place(NEW)) == outputs(world.bucket) != {}
+
+
+@virtual
+async def test_a_listing_that_ends_early_costs_a_move_no_output():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await run_job(world, "one")
+        world.bucket.inject("false_end", "LIST", "output/", count=1, skip=1)  # the first is of the new place
+        await a.db.move(NEW)
+        assert outputs(world.bucket.place(NEW)) == outputs(world.bucket) != {}
+
+
+@virtual
+async def test_an_output_that_lands_at_the_old_place_after_a_move_is_sent_again():
+    with World(tuning=ON_REQUEST) as world:
+        a, late = await world.start("a"), world.bucket.inject("hold", "PUT", "output/")
+        running = asyncio.create_task(run_job(world, "one"))
+        await late.reached()
+        await a.db.move(NEW)
+        world.bucket.heal()
+        await running
+        await a.db.sync()
+        assert TEXT in (await a.db.jobs.show("one")).attempts[0].error
+
+
+@pytest.mark.parametrize("ending", ["returns", "fails", "is killed as it opens"])
+@virtual
+async def test_a_move_takes_the_output_of_a_job_that_ends_just_before_the_closing(ending):
+    with World(tuning=ON_REQUEST) as world:
+        a, new = await world.start("a", follow=False), world.bucket.place(NEW)
+        b = await world.start("b", follow=False)
+        copied = world.bucket.inject("hold", "PUT", "lineages/anchor", client="a")
+        moving = a.spawn(a.db.move(NEW))
+        await copied.reached()
+        await run_job(world, "late")
+        world.bucket.heal()
+        if ending == "returns":
+            await moving
+        elif ending == "fails":
+            new.may_write = lambda _, key: not key.startswith("output/")
+            with pytest.raises(Unfinished):
+                await moving
+            new.may_write = None
+        else:
+            new.on_write = lambda key, _: key == "head" and a.crash()
+            await asyncio.sleep(10)
+        await b.db.move(NEW)
+        assert outputs(new) == outputs(world.bucket) != {}
+
+
+@virtual
+async def test_a_backup_keeps_an_output_that_the_store_has_lost_for_as_long_as_its_job():
+    with World(tuning=ON_REQUEST) as world:
+        a, place = await world.start("a"), world.bucket.place(BACKUP)
+        await run_job(world, "one")
+        await a.db.backup(BACKUP)
+        expected = outputs(place)
+        place.write(f"output/{0:032}/{1:015}/end", b"of a job that was pruned")
+        for key in expected:
+            world.bucket.delete(key)
+        await a.db.backup(BACKUP)
+        assert outputs(place) == expected != {}
+
+
+@virtual
+async def test_damaged_output_moves_as_it_is_and_replaces_no_sound_copy():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        await run_job(world, "one")
+        await a.db.backup(BACKUP)
+        sound = outputs(world.bucket)
+        for key, body in sound.items():
+            world.bucket.write(key, body[:-1])
+        await a.db.backup(BACKUP)
+        await a.db.move(NEW)
+        assert outputs(world.bucket.place(BACKUP)) == sound != outputs(world.bucket) == outputs(world.bucket.place(NEW))
+        assert "damaged in the bucket" in (await a.db.jobs.show("one")).attempts[0].error

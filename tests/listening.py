@@ -1,0 +1,19 @@
+"""A combiner's listener by itself, for tests of what it finds."""
+
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.protocol.judge import RecentRounds
+from bucketlog.tasks import Children, Flag
+from bucketlog.writer.listener import Listener
+from bucketlog.writer.vocabulary import Ear
+
+
+def start_listening(checkout, at, ear=Ear.SERVE):
+    listener = Listener(checkout.client, at.store_id, (), Children(), Flag())
+    listener.recent = RecentRounds(at)
+    listener.listen(ear, CombinerInfo())
+    return listener
+
+
+def waiting_at(listener, time):
+    listener.room.prune(listener.recent, time)
+    return listener.room.proposals()

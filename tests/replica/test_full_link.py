@@ -1,0 +1,96 @@
+"""A follower whose link is full fetches each byte of the log about once. Time here is virtual."""
+
+import asyncio
+
+import pytest
+
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.bucket import Downlink
+from bucketlog_lab.simulation.world import World
+
+LINK_BYTES_PER_S = 180_000
+AS_IN_A_CROWD = Tuning(inline_recent_s=1.5, seal_bytes=256 << 10)
+NO_UPKEEP = Tuning(upkeep_check_s=1e6, inline_recent_s=0, seal_bytes=200_000)
+
+
+def position(world):
+    return HeadBytes(world.bucket.read("head")).header.position
+
+
+async def write(db, bytes_per_s, seconds):
+    random = checkout_of(db).env.random
+    async with asyncio.TaskGroup() as tasks:
+        for _ in range(10 * seconds):
+            tasks.create_task(db.put(f"k{random.randrange(999)}", random.randbytes(int(bytes_per_s / 10)).hex()))
+            await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("load", [0.3, 0.7, 0.9, 1.3])
+@virtual
+async def test_a_far_follower_downloads_the_log_once_and_keeps_its_lease(load):
+    with World(tuning=AS_IN_A_CROWD, bucket=VirtualBucket(profile="s3")) as world:
+        world.bucket.distances_s["far"] = 0.2
+        *writers, far = [await world.start(name) for name in ("a", "b", "c", "far")]
+        far.spawn(anext(far.db.watch("never")))
+
+        async def hold():
+            async with far.db.lease("deploy"):
+                link = world.bucket.downlinks["far"] = Downlink(LINK_BYTES_PER_S)
+                before = position(world).log_bytes
+                await asyncio.gather(*(each.spawn(write(each.db, load * LINK_BYTES_PER_S / 3, 25)) for each in writers))
+                await far.db.sync()
+                waste = link.carried_bytes / (position(world).log_bytes - before)
+                await far.db.put("fenced", 1)
+                return waste
+
+        assert await far.run(hold()) < 1.2
+
+
+@virtual
+async def test_a_read_on_a_full_link_waits_for_one_poll_and_not_two():
+    with World(tuning=AS_IN_A_CROWD) as world:
+        writer, far = await world.start("writer"), await world.start("far")
+        world.bucket.downlinks["far"] = Downlink(LINK_BYTES_PER_S)
+        far.spawn(anext(far.db.watch("never")))
+        writing = writer.spawn(write(writer.db, 1.3 * LINK_BYTES_PER_S, 40))
+        await asyncio.sleep(15)
+        await (checkout := checkout_of(far.db)).changed.wait()
+        await asyncio.sleep(0.1)
+        existed, advances = position(world).commit, []
+        reading = far.spawn(far.db.get("k1"))
+        while not reading.done():
+            await checkout.changed.wait()
+            advances.append(far.db.position.commit)
+            await asyncio.sleep(0.1)
+        assert len(advances) == 1 and reading.result().commit > existed - 20
+        await writing
+
+
+@pytest.mark.parametrize("fault", [None, "corrupt_body", "short_body", "internal", "missing"])
+@virtual
+async def test_only_what_is_lacking_is_read_of_a_segment_unless_that_fails(fault):
+    with World(tuning=NO_UPKEEP) as world:
+        writer, follower = await world.start("writer", follow=False), await world.start("follower", follow=False)
+        await writer.run(write(writer.db, 100_000, 1))
+        before = (await follower.db.sync()).commit, position(world).log_bytes
+        await writer.run(write(writer.db, 100_000, 4))
+        link = world.bucket.downlinks["follower"] = Downlink(1e9)
+        struck = fault and world.bucket.inject(fault, "GET", "lineages/", client="follower", count=1)
+        assert (await follower.db.sync()).commit == before[0] + 40
+        checkout_of(follower.db).check(thorough=True)
+        assert struck.fired if fault else link.carried_bytes < 1.15 * (position(world).log_bytes - before[1])
+
+
+@virtual
+async def test_a_look_for_upkeep_leaves_out_the_rounds():
+    with World(tuning=NO_UPKEEP) as world:
+        writer, follower = await world.start("writer", follow=False), await world.start("follower", follow=False)
+        await writer.run(write(writer.db, 10_000, 10))
+        await follower.db.sync()
+        link = world.bucket.downlinks["follower"] = Downlink(1e9)
+        found = await follower.run(checkout_of(follower.db).head(only_index=True))
+        assert found.index == HeadBytes(whole := world.bucket.read("head")).whole().index
+        assert link.carried_bytes < len(whole) / 20

@@ -1,0 +1,157 @@
+"""How a crowd begins and ends, and what its combiner is spared. Time here is virtual."""
+
+import asyncio
+import gc
+
+from listening import start_listening
+from msgspec.structs import replace
+from writer.test_combining import front, s3_world, start_writers, the_combiner, total
+
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.protocol.records import Writes
+from bucketlog.tuning import Tuning
+from bucketlog.writer import listener, timing
+from bucketlog.writer.vocabulary import Ear
+from bucketlog_lab.simulation import virtual
+
+
+def leave_posts(world, count, each=1):
+    """From writers that never look for their verdicts."""
+    at, random = front(world).position, world.machine("gone").new_node().env.random
+    for writer in range(count):
+        request = Request(Writes([b"left/%d" % writer], [b"1"]), lineage=at.lineage)
+        entries = [Proposal(new_id(at.round, 500, random), at.round, at.chain, "", request) for _ in range(each)]
+        post = Post(b"w%d" % writer, world.bucket.time() + 60, entries)
+        world.bucket.write(names.new_post(at.round, entries[0].id, 1, random), post.encode(at))
+
+
+def note_heads(world):
+    heads = []
+    world.bucket.on_write = lambda key, body: key == names.HEAD and heads.append(HeadBytes(body).header)
+    return heads
+
+
+@virtual
+async def test_a_large_crowd_is_announced_before_it_is_judged():
+    with s3_world() as world:
+        nodes, writing = await start_writers(world, 3, 60)
+        await the_combiner(nodes)
+        heads = note_heads(world)
+        leave_posts(world, 300)
+        await asyncio.gather(*writing)
+        at = next(at for at, header in enumerate(heads) if header.combining.crowd >= 100)
+        assert heads[at].position.commit - heads[at - 1].position.commit <= 2
+        assert front(world).position.commit == 180 + 300
+
+
+@virtual
+async def test_a_glance_that_does_not_reach_the_end_shows_a_crowd():
+    with s3_world() as world:
+        checkout = checkout_of((await world.start("a")).db)
+        leave_posts(world, 150)
+        glancing = start_listening(checkout, front(world).position, Ear.GLANCE)
+        await asyncio.sleep(1)
+        assert glancing.heard(checkout.env.now(), 0).crowd > 150
+        assert world.bucket.count("GET", names.inbox_shard(0)) == 0
+
+
+@virtual
+async def test_a_combiner_fetches_no_more_than_it_can_soon_decide():
+    with s3_world() as world:
+        checkout = checkout_of((await world.start("a")).db)
+        leave_posts(world, 900, each=10)
+        serving = start_listening(checkout, front(world).position)
+        await asyncio.sleep(3)
+        assert listener._FULL_ROOM <= len(serving.room) <= listener._FULL_ROOM + 10 * listener._MOST_FETCHES
+        assert serving.heard(checkout.env.now(), 0).crowd == 900  # though none has been heard from lately
+
+
+@virtual
+async def test_a_backlog_beyond_that_is_all_decided():
+    with s3_world() as world:
+        nodes, writing = await start_writers(world, 3, 60)
+        await the_combiner(nodes)
+        leave_posts(world, 900, each=10)
+        await asyncio.gather(*writing)
+        assert front(world).position.commit == 180 + 9000
+
+
+@virtual
+async def test_a_new_combiner_does_not_list_an_earlier_crowds_posts():
+    with s3_world() as world:
+        await asyncio.gather(*(await start_writers(world, 12, 5))[1])
+        await asyncio.sleep(30)
+        last_round, listed, list_page = front(world).position.round, [], listener._Shard.next_start
+        listener._Shard.next_start = lambda *args: listed.append(after := list_page(*args)) or after
+        try:
+            await asyncio.gather(*(await start_writers(world, 12, 5))[1])
+        finally:
+            listener._Shard.next_start = list_page
+        assert min(listed) >= names.inbox_round(0, last_round) and last_round > 4
+
+
+@virtual
+async def test_a_crowd_that_exits_leaves_head_small(monkeypatch):
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
+    with s3_world(Tuning(inline_min_bytes=200, seal_bytes=400)) as world:
+        nodes, writing = await start_writers(world, 12, 30)
+        await asyncio.gather(*writing)
+        assert front(world).frames_bytes > 3000
+        await asyncio.gather(*(node.run(node.db.close()) for node in nodes))
+        assert not front(world).combining.combiner and front(world).frames_bytes < 1500
+        assert await total(world) == 360
+
+
+@virtual
+async def test_a_crowds_merges_are_outlined_later(monkeypatch):
+    tuning = Tuning(seal_bytes=100, merge_least_bytes=4000, merge_most_bytes=40_000, outlined_bytes=0)
+    with s3_world(replace(tuning, upkeep_crowd=4, snapshot_least_bytes=1 << 30)) as world:
+        nodes, writing = await start_writers(world, 12, 150)
+        await asyncio.wait(writing, return_when=asyncio.FIRST_COMPLETED)
+        index = HeadBytes(world.bucket.read(names.HEAD)).whole().index
+        assert len(index.segments) < sum("/segments/" in key for key in world.bucket.objects) / 2
+        assert not any(key.endswith(".outline") for key in world.bucket.objects)
+        await asyncio.gather(*writing)
+        for n in range(40):
+            await nodes[0].run(nodes[0].db.put("later", n))
+            await asyncio.sleep(2)
+        oldest = HeadBytes(world.bucket.read(names.HEAD)).whole().index.segments[0]
+        assert names.outline_of(oldest.key) in world.bucket.objects
+
+
+async def starve(node, seconds):
+    for _ in range(round(seconds / 0.2)):
+        node.pause()
+        await asyncio.sleep(0.18)
+        node.resume()
+        await asyncio.sleep(0.02)
+
+
+@virtual
+async def test_a_starved_combiner_gives_way(monkeypatch):
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
+    with s3_world() as world:
+        nodes, writing = await start_writers(world, 12, 60)
+        await asyncio.sleep(2)
+        heads, combiner = note_heads(world), await the_combiner(nodes)
+        await starve(combiner, 2)
+        assert any(header.combining.crowd and not header.combining.combiner for header in heads)  # it resigned
+        assert await the_combiner(nodes) is not combiner
+        await asyncio.gather(*writing)
+        assert await total(world) == 720
+
+
+@virtual
+async def test_the_collector_is_left_as_it_was(monkeypatch):
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
+    usual = gc.get_threshold()
+    with s3_world() as world:
+        _, writing = await start_writers(world, 12, 30)
+        await asyncio.sleep(2)
+        assert gc.get_threshold()[0] > usual[0]
+        await asyncio.gather(*writing)
+        await asyncio.sleep(3)
+        assert gc.get_threshold() == usual
