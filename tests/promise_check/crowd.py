@@ -57,7 +57,7 @@ class Crowd(Storm):
 
     def _combiner(self):
         marks = sorted(self.folder.glob("combining-*"), key=lambda mark: mark.stat().st_mtime)
-        return next((it for it in self.members[1:] if marks and marks[-1].name == f"combining-{it.process.pid}"), None)
+        return next((it for it in self.members if marks and marks[-1].name == f"combining-{it.process.pid}"), None)
 
     def _strike(self, has_small_disk):
         store, now = self.world.store, time.monotonic()

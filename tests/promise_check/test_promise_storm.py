@@ -34,7 +34,8 @@ def weather(world, monkeypatch, seconds, kind=Storm, members=MEMBERS):
         print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
     for rule, evidence in dict(audit.broken).items():
         print("BROKEN", sum(rule == other for other, _ in audit.broken), rule, evidence)
-    assert (sorted(dict(audit.broken)), stuck) == ([], [])
+    if audit.broken or stuck:
+        pytest.fail(f"seed {seed}: broken {sorted(dict(audit.broken))}, stuck {stuck}")
     assert endings["write ok"] >= members / 2
     return calls, jobs
 
