@@ -100,6 +100,26 @@ async def test_dead_posts_wait_while_a_burst_is_under_way():
         assert dead in world.bucket.objects
 
 
+@virtual
+async def test_a_collection_that_another_overtakes_keeps_the_history_that_it_was_asked_to():
+    hour = 40
+    with World(tuning=replace(ON_REQUEST, snapshot_every_s=hour)) as world:
+        a, b, commits = await world.start("a", follow=False), await world.start("b", follow=False), []
+        for hours, takes_snapshot in (24, True), (38, False), (9, True), (1, False):
+            await asyncio.sleep(hours * hour)
+            commits.append((await a.db.put("k", hours)).commit)
+            if takes_snapshot:
+                await a.db.snapshot()
+        await asyncio.sleep(2 * hour)
+        trail = world.bucket.inject("hold", "PUT", names.TRAIL, client=a.name, count=1)
+        shorter = a.spawn(a.db.gc(keep_history=24 * hour))
+        await trail.reached()
+        assert (await b.db.gc(keep_history=14 * 24 * hour)).snapshots_dropped == 1
+        world.bucket.heal()
+        await shorter
+        assert (await b.db.get_at("k", commits[1])).value == 38
+
+
 def head_with(**index_fields):
     head = first_head(START)
     return replace(head, position=replace(START, round=100), index=replace(head.index, **index_fields))

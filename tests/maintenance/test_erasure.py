@@ -7,12 +7,17 @@ import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
+from random import Random
+from unittest.mock import patch
 
 import pytest
 import zstandard
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records
+from msgspec.structs import replace
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, records
 
 import bucketlog
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HeadHeader
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -152,3 +157,99 @@ async def test_the_bell_goes_once_it_is_old_or_the_history_does(keep_history, ag
         await asyncio.sleep(age_s)
         await a.db.gc(keep_history=keep_history)
         assert objects_with_secret(world) == ["inbox/bell"] * stays
+
+
+async def deleted_and_snapshotted(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("token", SECRET)
+    await a.db.delete("token")
+    await a.db.snapshot()
+    return a
+
+
+@pytest.mark.parametrize("snapshot_first", [False, True])
+@virtual
+async def test_a_value_that_is_deleted_during_an_import_is_erased(snapshot_first):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        await a.db.put("token", SECRET)
+        upload = world.bucket.inject("hold", "PUT", "lineages/", client=b.name, when=lambda key: "/parts/" in key)
+        importing = b.spawn(bulk_import(b.db, {f"i/{n}": n for n in range(50)}))
+        await upload.reached()
+        await a.db.delete("token")
+        if snapshot_first:
+            await a.db.snapshot()
+        world.bucket.heal()
+        await importing
+        if not snapshot_first:
+            await a.db.snapshot()
+        last = await a.db.put("later", 1)
+
+        plan = await a.db.gc(keep_history=0, dry_run=True)
+        assert (await a.db.gc(keep_history=0)).oldest_commit == plan.oldest_commit <= last.commit
+        assert objects_with_secret(world) == files_with_secret(a.machine.path) == []
+        assert len(await joined_records(world)) == 51
+
+
+@virtual
+async def test_a_crowd_of_writers_does_not_keep_a_post_from_being_erased():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        world.bucket.write(names.new_post(head_of(world).position.round, bytes(16), 1, Random(0)), SECRET.encode())
+        await fill(a.db, 3)
+        await a.db.snapshot()
+        with patch.object(HeadHeader, "is_crowded", return_value=True):
+            await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == []
+
+
+@pytest.mark.parametrize("folder", ["inbox/", "lineages/"])
+@virtual
+async def test_a_listing_that_stops_short_does_not_keep_an_object_from_being_erased(folder):
+    for skip in range(4):
+        with World(tuning=ON_REQUEST) as world:
+            a = await world.start("a", follow=False)
+            await a.db.put("token", SECRET + " " * 5000)
+            await a.db.delete("token")
+            await a.db.snapshot()
+            world.bucket.write("inbox/bell", SECRET.encode())
+            world.bucket.inject("false_end", "LIST", folder, skip=skip, count=1)
+            await a.db.gc(keep_history=0)
+            assert objects_with_secret(world) == []
+
+
+@virtual
+async def test_a_ring_that_lands_just_after_the_bell_is_deleted_is_erased_too():
+    with World(tuning=ON_REQUEST) as world:
+        a = await deleted_and_snapshotted(world)
+        world.bucket.write("inbox/bell", b"an earlier ring")
+
+        def ring_late(key):
+            if key == "inbox/bell":
+                world.bucket.on_delete = None
+                asyncio.get_running_loop().call_soon(world.bucket.write, key, SECRET.encode())
+
+        world.bucket.on_delete = ring_late
+        await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == []
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+@virtual
+async def test_an_erasure_that_cannot_cut_the_oldest_segment_says_so(is_damaged):
+    with World(tuning=replace(ON_REQUEST, seal_bytes=3000, inline_max_bytes=3000)) as world:
+        a = await deleted_and_snapshotted(world)
+        await fill(a.db, 60)
+        index = head_of(world).index
+        first = index.segments[0]
+        assert first.first_round <= index.snapshots[-1].position.round < first.last_round
+        if is_damaged:
+            world.bucket.write(first.key, world.bucket.read(first.key)[:-1])
+        else:
+            world.bucket.inject("missing", "GET", first.key)
+            world.bucket.inject("false_end", "LIST", first.key)
+        with pytest.raises(bucketlog.Unfinished, match="bucketlog snapshot"):
+            await a.db.gc(keep_history=0)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == []

@@ -9,6 +9,7 @@ import math
 import re
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -22,9 +23,10 @@ from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import plan_floor, time_to_age_by
+from bucketlog.maintenance.snapshots import is_newest_outdated, take_snapshot
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import Configure, RaiseFloor, SnapshotRef
+from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
@@ -35,6 +37,7 @@ from bucketlog.transfer.workspace import sweep_workspaces
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
+_ERASURE_TRIES = 4
 _YOUNGEST_DROPPED_S = 4.0  # a running writer has read its round by then, with the sums that no receipt may hold
 
 
@@ -49,23 +52,33 @@ async def collect(
 ) -> Collection:
     """Raises `Unfinished` if it fails once it has changed how much history there is, or will be.
 
-    One that someone asked for leaves a commit in their name if it drops history.
+    One that someone asked for leaves a commit in their name if it drops history. If they asked to keep none, it is
+    an erasure, which leaves nothing for next time.
     """
     if not dry_run:
         await checkout.require_home()
     before = await checkout.head()
-    collector = _Collector(checkout, before, history_s, remember, fences)
+    is_erasure = is_asked_for and history_s == 0
+    needs_snapshot = is_erasure and len(before.index.snapshots) > 1 and await is_newest_outdated(checkout, before)
+    done: list[str] = []  # what it has changed that users can see
+    planned_from = partial(_Collector, checkout, history_s, remember, is_erasure, fences, done)
     if dry_run:
-        return await collector.rehearse()
+        plan = await planned_from(before).rehearse()
+        return replace(plan, oldest_commit=before.position.commit) if needs_snapshot else plan
     try:
         with naming_writes():
-            return await collector.run(is_asked_for)
+            if needs_snapshot:
+                await take_snapshot(checkout, fences=fences)
+                before = await checkout.head()
+            while (collection := await planned_from(before).run(is_asked_for)) is None:
+                before = await checkout.head()
+            return collection
     except Error as error:
-        if not collector.done or isinstance(error, OutcomeUnknown):
+        if not done or isinstance(error, OutcomeUnknown | Unfinished):
             raise
         cause = checkout.client.reason() if isinstance(error, Unavailable) else f" ({type(error).__name__})"
         raise Unfinished(
-            f"The collection {', '.join(collector.done)}, and then failed{cause}. Run it again to finish."
+            f"The collection {', '.join(done)}, and then failed{cause}. Run it again to finish."
         ) from error
 
 
@@ -73,24 +86,33 @@ class _Collector:
     """One collection, planned from the head that it began with."""
 
     def __init__(
-        self, checkout: Checkout, before: Head, history_s: float | None, remember: bool, fences: Sequence[Fence]
+        self,
+        checkout: Checkout,
+        history_s: float | None,
+        remember: bool,
+        is_erasure: bool,
+        fences: Sequence[Fence],
+        done: list[str],
+        before: Head,
     ) -> None:
         self._checkout = checkout
         self._client = checkout.client
         self._before = before
         self._fences = fences
+        self._is_erasure = is_erasure
         self._history_s = before.index.history_s if history_s is None else history_s
         self._changes_setting = remember and self._history_s != before.index.history_s
         self._floor = self._plan(before)
         self._oldest = self._as_planned(before).index.snapshots[0]
         self._drops_history = self._oldest != before.index.snapshots[0]
-        self.done: list[str] = []  # what it has changed that users can see
+        self._done = done
 
     async def rehearse(self) -> Collection:
         head, garbage = await self._survey(self._as_planned)
         return self._report(head, garbage, 0, dry_run=True)
 
-    async def run(self, is_asked_for: bool) -> Collection:
+    async def run(self, is_asked_for: bool) -> Collection | None:
+        """None if another collection has overtaken its plan."""
         checkout = self._checkout
         for fence in self._fences:
             fence.check()
@@ -101,7 +123,12 @@ class _Collector:
         swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
         if swept.writes.keys:
             await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
-        await self._change_history(is_asked_for)
+        try:
+            await self._change_history(is_asked_for)
+        except Conflict:
+            if self._floor.fits((await checkout.head()).index):
+                raise
+            return None
         if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
             head = await checkout.head()
@@ -109,10 +136,19 @@ class _Collector:
                 await checkout.commit(Request(edit=RaiseFloor(floor, []), lineage=head.position.lineage), self._fences)
         head, garbage = await self._survey(lambda head: head)
         await self._client.delete([entry.key for entry in garbage])
+        if self._is_erasure:  # a listing can stop short, and a write that was given up can land late
+            head, remains = await self._survey(lambda head: head)
+            await self._client.delete([entry.key for entry in remains])
+            garbage = list({entry.key: entry for entry in garbage + remains}.values())
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
         with checkout.noting_damage():
             await checkout.env.offload(checkout.purge)
+        if self._is_erasure and _reaches_past_history(head.index, self._oldest.position.round):
+            raise Unfinished(
+                "The oldest segment could not be rewritten, so it still holds commits from before the history. "
+                "Run `bucketlog snapshot`, and then this again."
+            )
         return self._report(head, garbage, heartbeats, dry_run=False)
 
     async def _change_history(self, is_asked_for: bool) -> None:
@@ -121,18 +157,20 @@ class _Collector:
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
         if news:  # an edit takes no commit, so it would not show in the log
             await self._commit(Request(message=f"gc: {', and '.join(news)}"))
-            self.done.append("was announced in the log")
+            self._done.append("was announced in the log")
         if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=float(self._history_s))))
-            self.done.append(f"set the store to keep {span} of history")
+            self._done.append(f"set the store to keep {span} of history")
         await self._commit(Request(edit=self._floor))
         if self._drops_history:
-            self.done.append(f"dropped the history before commit {self._oldest.commit}")
+            self._done.append(f"dropped the history before commit {self._oldest.commit}")
 
     async def _cut_oldest_segment(self) -> bool:
         """Replace it if it reaches back past the history. False if there was no need, or it is left for next time."""
-        head = await self._checkout.head()
-        if head.index.segments and head.index.first_round <= head.index.history_round:
+        for _ in range(_ERASURE_TRIES if self._is_erasure else 1):
+            head = await self._checkout.head()
+            if not _reaches_past_history(head.index, head.index.history_round):
+                break
             with suppress(Missing, Corrupt, Conflict):
                 await self._commit(Request(edit=await upload_merged(self._checkout, head, head.index.segments[:1])))
                 return True
@@ -153,13 +191,17 @@ class _Collector:
             return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
-        return head, garbage + await _leftovers(self._client, head, self._history_s)
+        return head, garbage + await _leftovers(self._client, head, self._history_s, self._is_erasure)
 
     def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
         began_at = self._before.position.round  # a rehearsal cannot foresee what its own rounds leave behind
         garbage = [entry for entry in garbage if (names.round_of(entry.key) or 0) <= began_at]
         size, dropped = sum(entry.size for entry in garbage), len(self._floor.drop_snapshots)
         return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
+
+
+def _reaches_past_history(index: Index, history_round: int) -> bool:
+    return bool(index.segments) and index.first_round <= history_round
 
 
 async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
@@ -187,7 +229,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     return is_garbage
 
 
-async def _leftovers(client: BucketClient, head: Head, history_s: float) -> list[Listed]:
+async def _leftovers(client: BucketClient, head: Head, history_s: float, is_erasure: bool) -> list[Listed]:
     """Objects that the log never refers to. Deleting one too soon would cost only a retry."""
     tuning, now = client.env.tuning, client.time()
 
@@ -206,7 +248,7 @@ async def _leftovers(client: BucketClient, head: Head, history_s: float) -> list
     found += [entry for entry in inbox if entry.key == names.BELL and now - entry.modified > bell_s]
     posts = [entry for entry in inbox if is_dead_post(entry)]
     # Deletes count against the bucket's write limit, so in a burst they wait, unless it never ends.
-    spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) else -math.inf
+    spared_s = tuning.collect_every_s if head.header().is_crowded(now, tuning) and not is_erasure else -math.inf
     return found + [post for post in posts if now - post.modified > spared_s]
 
 

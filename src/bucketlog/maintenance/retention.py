@@ -23,7 +23,8 @@ def plan_floor(head: Head, now: float, history_s: float, tuning: Tuning) -> Rais
     """`now` comes from `time_to_age_by`."""
     grace_s = min(tuning.collect_grace_s, history_s)
     floor = _round_at(head, now - grace_s) if grace_s else head.position.round
-    return RaiseFloor(floor, unwanted_snapshots(head.index, now, history_s, tuning))
+    unwanted = unwanted_snapshots(head.index, now, history_s, tuning)
+    return RaiseFloor(floor, unwanted, next(ref.key for ref in head.index.snapshots if ref.key not in unwanted))
 
 
 def unwanted_snapshots(index: Index, now: float, history_s: float, tuning: Tuning) -> list[str]:

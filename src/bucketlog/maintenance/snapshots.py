@@ -2,8 +2,10 @@
 
 from collections.abc import Sequence
 
+from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, Fence, read_manifest
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, Corrupt, HistoryGone
+from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure
@@ -16,6 +18,16 @@ from bucketlog.snapshots.uploads import Uploader
 from bucketlog.tasks import Progress
 
 _TRIES = 4
+
+
+async def is_newest_outdated(checkout: Checkout, head: Head) -> bool:
+    """A reset's snapshot lacks the changes that its round carries, so it may hold values that were deleted before it."""
+    if not (commit := head.index.snapshots[-1].reset_commit):
+        return False
+    try:
+        return (await Archive(checkout, head, keeps=False).round_of(commit)).change_count > 0
+    except (Missing, Corrupt, HistoryGone):
+        return True
 
 
 async def take_snapshot(
@@ -37,7 +49,7 @@ async def take_snapshot(
 
     for _ in range(_TRIES):
         head, view = await current(checkout)
-        if head.index.snapshots[-1].commit >= goal and not full:
+        if head.index.snapshots[-1].commit >= goal and not full and not await is_newest_outdated(checkout, head):
             return await replanning(checkout, report_newest)
         try:
             with checkout.noting_damage():

@@ -110,8 +110,14 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
 
     floor: int
     drop_snapshots: list[str]
+    oldest_kept: str | None = None  # if another collection has dropped it, the history would begin too late
+
+    def fits(self, index: Index) -> bool:
+        return self.oldest_kept is None or any(snapshot.key == self.oldest_kept for snapshot in index.snapshots)
 
     def apply(self, index: Index, at: Position) -> Index | None:
+        if not self.fits(index):
+            return None
         *older, newest = index.snapshots
         snapshots = [snapshot for snapshot in older if snapshot.key not in self.drop_snapshots] + [newest]
         segments = [segment for segment in index.segments if segment.last_round > snapshots[0].position.round]
