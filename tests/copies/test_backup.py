@@ -33,6 +33,7 @@ async def test_a_backup_has_the_records_history_and_jobs_and_takes_no_write(url,
     with World(tuning=ON_REQUEST) as world:
         a = await world.start("a")
         await varied(a.db)
+        await a.db._checkout._writer.rounds.builder.sealer.wait(None)  # the last put may have begun a segment
         output = f"output/{'0' * 32}/{7:015d}/end"
         world.bucket.write(output, b"{}")
         world.bucket.write(names.BELL, b"a post")
