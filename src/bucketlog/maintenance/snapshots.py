@@ -21,7 +21,7 @@ _TRIES = 4
 
 
 async def is_newest_outdated(checkout: Checkout, head: Head) -> bool:
-    """A reset's snapshot lacks the changes that its round carries, so it may hold values that were deleted before it."""
+    """A reset's snapshot lacks the changes that its round carries, so it may hold values that are deleted."""
     if not (commit := head.index.snapshots[-1].reset_commit):
         return False
     try:
