@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from bucketlog import OutcomeUnknown, Unavailable
+from bucketlog import JoinRefused, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
@@ -81,3 +81,42 @@ async def test_credentials_that_have_worked_are_waited_for():
         asyncio.get_running_loop().call_later(15, world.bucket.heal)
         saved, _ = await asyncio.gather(a.db.put("k", 2), a.db.sync())
         assert saved.commit == 2
+
+
+@pytest.mark.parametrize("skip", range(2))
+@pytest.mark.parametrize("ignored", ["ignore_if_match", "ignore_if_none_match"])
+@virtual
+async def test_one_denial_does_not_spare_a_server_the_test_of_its_conditions(ignored, skip):
+    with World() as world:
+        await world.start("a", follow=False)
+        world.bucket.inject("denied", "PUT", client="b", skip=skip, count=1)
+        world.bucket.inject(ignored, "PUT", client="b")
+        with pytest.raises(JoinRefused, match="ignores conditional writes"):
+            await world.machine("b").new_node().join()
+
+
+@pytest.mark.parametrize("failures", [0, 3])
+@virtual
+async def test_a_server_that_denials_left_untested_is_tested_before_the_first_write(failures):
+    with World() as world:
+        await world.start("a", follow=False)
+        denied = world.bucket.inject("denied", "PUT")
+        b = await world.start("b", follow=False)
+        world.bucket.heal(denied)
+        world.bucket.inject("internal", "PUT", count=failures)
+        world.bucket.inject("ignore_if_match", "PUT")
+        for call in b.db.put("k", 1), take_lease(b.db):
+            with pytest.raises(JoinRefused, match="ignores conditional writes"):
+                await call
+        assert world.bucket.count("PUT", "head", "b") == 0
+
+
+@virtual
+async def test_a_clone_that_joins_through_another_server_tests_it_too():
+    with World() as world:
+        clone = (await world.start("a", follow=False)).machine.clone("clone")
+        world.bucket.inject("ignore_if_match", "PUT")
+        with pytest.raises(JoinRefused, match="ignores conditional writes"):
+            await clone.new_node().join()
+        with pytest.raises(JoinRefused, match="ignores conditional writes"):
+            await (await world.start("clone", follow=False)).db.put("k", 1)

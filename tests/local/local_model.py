@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient
 from bucketlog.environment import Environment
 from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.local.folder import make_folder
 from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.encoding import Kind, wrap
 from bucketlog.protocol.frames import Draft, Note, Verdict, attachment_payload, encode_attachment
@@ -48,6 +49,7 @@ class Machine(Environment):
 def virtual_copy(folder, cache=None):
     env = VirtualEnvironment(next(_seeds), TINY)
     env.cache_folder = lambda: cache
+    make_folder(folder)
     return LocalCopy(folder, env)
 
 
@@ -103,6 +105,7 @@ class Log:
 
 
 def empty_copy(folder, env=None):
+    make_folder(folder)
     copy = LocalCopy(folder, env or Machine())
     copy.files.database.create()
     StagedCopy(copy, SnapshotRef("", START, 0), []).publish(None, [], repair=False)

@@ -2,19 +2,18 @@
 
 import asyncio
 import math
-import os
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Deadline, logger
-from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored
-from bucketlog.errors import Conflict, Corrupt, Error, NotRestored, OutcomeUnknown, Unavailable
+from bucketlog.bucket.client import BucketClient, DamagedObject, logger
+from bucketlog.bucket.interface import Bucket
+from bucketlog.checkout.access import WriteAccess
+from bucketlog.errors import Conflict, Corrupt, DiskError, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
-from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
@@ -85,7 +84,7 @@ class Checkout:
         self._local = local = LocalCopy(folder, env, store_id)
         self._log = log = Log(client, local, store_id, interval_s)
         self._replica, self._poller = replica, poller = log.replica, log.poller
-        self._access = _WriteAccess(folder, client)
+        self._access = WriteAccess(folder, client)
         self._doubts = Doubts(folder)
         self._saved_by_host: Decision | None = None
         self._is_write_expected = False
@@ -319,7 +318,8 @@ class Checkout:
                 return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
         except OutcomeUnknown:
             if self.client.was_denied:
-                self._access.doubt()
+                with suppress(DiskError):
+                    self._access.doubt()
             raise
         finally:
             borrowing_writes.pop(write, None)
@@ -354,6 +354,9 @@ class Checkout:
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         await self.require_home()  # a copy cannot tell
+        if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
+            with suppress(Unavailable):
+                await self._access.require()
         return await self._committer.outcome(id, self.timeout_s)
 
     async def take_over(self, write: WriteState) -> None:
@@ -398,37 +401,3 @@ class Checkout:
             await stop(*self._readings)
             await self._log.close()
             self._local.close()
-
-
-class _WriteAccess:
-    """Spares a read-only checkout from sending writes. Once one is sent, even a 403 leaves its outcome unknown.
-
-    Only a checkout that has been denied before pays for a test, and a test that passes ends that.
-    """
-
-    def __init__(self, folder: Path, client: BucketClient) -> None:
-        self._note = folder / "write-denied"
-        self._client = client
-
-    @property
-    def is_doubted(self) -> bool:
-        return os.access(self._note, os.F_OK)
-
-    def doubt(self) -> None:
-        with suppress(OSError):
-            self._note.touch()
-
-    async def require(self) -> None:
-        """Tests with an object that nothing depends on. Raises `Unavailable` if that is denied again and again."""
-        client = self._client
-        reply = await client.ask(
-            Action.PROBE,
-            lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=CREATE, timeout_s=wait_s),
-            Deadline(client.env, client.patience_s),
-            accept=lambda failure: failure.hint is not Hint.DENIED,
-        )
-        if isinstance(reply, Stored) or reply.hint is Hint.RACED:
-            with suppress(OSError):
-                self._note.unlink()
-        elif reply.hint is Hint.DENIED:
-            raise client.nothing_written(f"write to {client.bucket.url}")

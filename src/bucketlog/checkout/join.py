@@ -1,8 +1,6 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
-from collections.abc import Awaitable
 from contextlib import closing
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,7 +12,15 @@ from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.folder import Membership, keep_private, read_membership, set_folder_aside, write_membership
+from bucketlog.local.disk import LacksFile
+from bucketlog.local.folder import (
+    Membership,
+    keep_private,
+    make_folder,
+    read_membership,
+    set_folder_aside,
+    write_membership,
+)
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
 from bucketlog.protocol.places import FORWARD_BYTES, Closed
@@ -95,13 +101,16 @@ async def _join(
     checkout._replica.catch_up.progress = progress
     checkout._replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
     try:
-        if not await env.offload(lambda: _holds_a_position(checkout)):
-            may_write = await _spot_check_conditions(client)
+        is_member = await env.offload(lambda: _holds_a_position(checkout))
+        if is_member:  # one that is refused writes nothing
+            position = await checkout.sync()
+        if not await checkout._access.is_granted():
+            make_folder(folder)
+            checkout._access.doubt()
+        if not is_member:
             write_membership(folder, Membership(joined.url, joined.store_id, True), env.random.randbytes(4).hex())
-            if not may_write:
-                checkout._access.doubt()
             checkout._replica.is_joining = True
-        position = await checkout.sync()
+            position = await checkout.sync()
         if read_membership(folder) != (joined := replace(joined, url=client.bucket.url)):
             write_membership(folder, joined, env.random.randbytes(4).hex())
         if isinstance(client.bucket, S3Bucket):
@@ -127,39 +136,14 @@ def _holds_a_position(checkout: Checkout) -> bool:
                 )
             checkout._local.check(thorough=True, recount=False)
             return True
+    except LacksFile as error:  # the repair first proves the position to be in the log
+        checkout.note_damage(error)
+        return True
     except Corrupt as error:
         raise divergence.diverged(f"its files have been edited or damaged ({error})") from error
-    note = read_membership(checkout.folder)
-    if checkout._local.has_files() and not (note and note.is_joining):
+    if checkout._local.has_files():
         raise divergence.diverged(f"{checkout.folder} holds records with no position in any log")
     return False
-
-
-async def _spot_check_conditions(client: BucketClient) -> bool:
-    """`init` gave the bucket a full test, but this checkout may reach it through a different server.
-
-    False if the credentials may not write.
-    """
-
-    async def attempt(replaces: str) -> Hint | Unknown | None:
-        """None if the write landed."""
-        reply = await client.bucket.put(names.SPOT_CHECK, b"probe", replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
-        if isinstance(reply, Stored):
-            return None
-        return reply.hint if reply.status in (403, 412) else reply
-
-    def refusal(replaces: str) -> Awaitable[Hint | None]:
-        return client.until_answered(Action.PROBE, "test conditional writes", partial(attempt, replaces))
-
-    second_create = await refusal(CREATE) or await refusal(CREATE)  # the first may land fairly
-    if second_create is Hint.DENIED:
-        return False  # read-only credentials can do no harm
-    if second_create is None or await refusal(f'"{"0" * 32}"') is None:
-        raise JoinRefused(
-            f"The server for {client.bucket.url} ignores conditional writes, so writers would overwrite one another. "
-            "Nothing was joined. Use S3, or a server that enforces If-Match and If-None-Match."
-        )
-    return True
 
 
 async def _bucket_position(client: BucketClient) -> Position:

@@ -14,7 +14,10 @@ class Note:
     def __init__(self, folder: str) -> None:
         self.name = os.urandom(16).hex()
         self._path, draft = _path(folder, self.name), _path(folder, f".{self.name}")  # nobody may see it unlocked
-        os.makedirs(os.path.dirname(draft), exist_ok=True)
+        try:  # noqa: SIM105
+            os.mkdir(os.path.dirname(draft))  # and not its parents, which would bring back a deleted checkout
+        except FileExistsError:
+            pass
         self._file = open(draft, "xb", buffering=0)  # noqa: SIM115
         fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         os.rename(draft, self._path)

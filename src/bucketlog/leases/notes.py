@@ -37,6 +37,7 @@ def leases_folder(checkout: Checkout) -> Path:
 
 def write_note(path: Path, content: bytes) -> None:
     """It is not synced, since no note outlives a boot."""
+    path.parent.mkdir(exist_ok=True)
     replace_file(path, content, str(os.getpid()))
 
 

@@ -15,7 +15,7 @@ from bucketlog.local.compaction import Compactor
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
-from bucketlog.local.folder import FOLDER_NAME, UnappliedRounds, keep_checkout
+from bucketlog.local.folder import FOLDER_NAME, UnappliedRounds, keep_checkout, make_folder, read_membership
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate, merge
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
@@ -58,12 +58,13 @@ class LocalCopy:
 
     def has_files(self) -> bool:
         """Whether there are records or a position here. An unfinished first restore leaves neither."""
-        if not self._database.exists():
-            return has_sealed_table_set(self.folder)
         try:
-            return self._database.state() is not None
+            if self._database.state():
+                return True
         except Corrupt:
             return True
+        note = read_membership(self.folder)  # damage can take the state back to before its first position
+        return has_sealed_table_set(self.folder) and not (note and note.is_joining)
 
     def status(self) -> CopyStatus | None:
         """None if the copy has never been restored."""
@@ -250,7 +251,8 @@ class LocalCopy:
 
         def build(state: CopyState) -> Position:
             tables, tail = self.files.tables(state), Rounds.joined(self.files.tail(state.base, state.position))
-            with closing(Files(draft.path / "copy" / FOLDER_NAME, self.env)) as files:
+            make_folder(twins_folder := draft.path / "copy" / FOLDER_NAME)
+            with closing(Files(twins_folder, self.env)) as files:
                 parts, runs = files.new_table_set().seal(tables.parts), files.new_table_set().seal(tables.runs)
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
                 files.database.create()

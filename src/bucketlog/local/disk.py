@@ -11,8 +11,12 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError
 
 
-def damaged(what: object) -> Corrupt:
-    return Corrupt(f"The local copy is damaged: {what}", advice="Run `bucketlog verify` to repair it from the bucket.")
+class LacksFile(Corrupt):
+    """As in a clone that was made while its original was replacing files."""
+
+
+def damaged(what: object, kind: type[Corrupt] = Corrupt) -> Corrupt:
+    return kind(f"The local copy is damaged: {what}", advice="Run `bucketlog verify` to repair it from the bucket.")
 
 
 def unusable(path: Path, reason: object) -> DiskError:
@@ -81,7 +85,6 @@ def sync(path: Path) -> None:
 
 def replace_file(path: Path, content: bytes, writer: str, *, durable: bool = False) -> None:
     """Readers see the old content or the new. `writer` keeps apart the drafts of those who replace it at once."""
-    path.parent.mkdir(exist_ok=True)
     draft = path.with_name(f"{path.name}.{writer}")
     draft.write_bytes(content)
     if durable:

@@ -60,8 +60,7 @@ def shadow_outer_checkout(folder: Path) -> None:
     """Once someone has meant a folder for one store, commands there must not fall through to another."""
     path = folder.parent
     if any((directory / FOLDER_NAME).is_dir() for directory in (*path.parents, *_runners_workspace(path))):
-        with disk_errors(folder):
-            _make_folder(folder)
+        make_folder(folder)
 
 
 def keep_private(folder: Path) -> None:
@@ -72,6 +71,7 @@ def keep_private(folder: Path) -> None:
                 found = path.stat()
                 is_shared = found.st_mode & (stat.S_ISGID | stat.S_IWGRP) or found.st_gid != os.getegid()
                 path.chmod(stat.S_IMODE(found.st_mode) & ~(stat.S_IRWXO if is_shared else stat.S_IRWXO | stat.S_IRWXG))
+        keep_from_git(folder)
 
 
 def asides_of(folder: Path) -> set[Path]:
@@ -85,7 +85,7 @@ def set_folder_aside(folder: Path) -> Path:
     with disk_errors(folder):
         # overlayfs cannot rename a folder of an image
         shutil.move(folder, aside, lambda *paths: sync(Path(shutil.copy2(*paths))))
-        _make_folder(folder)
+    make_folder(folder)
     return aside
 
 
@@ -111,12 +111,18 @@ def keep_checkout(folder: Path, copy: Path, name: str) -> Path:
     return path
 
 
-def _make_folder(folder: Path) -> None:
-    """For its owner alone, unless it is inside a folder that hands its group down."""
-    if not folder.is_dir():
-        folder.parent.mkdir(parents=True, exist_ok=True)
-        folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
-    if not (ignore := folder / ".gitignore").exists():
+def make_folder(folder: Path) -> None:
+    """For its owner alone, unless it is inside a folder that hands its group down. Nothing else may create it."""
+    with disk_errors(folder):
+        if not folder.is_dir():
+            folder.parent.mkdir(parents=True, exist_ok=True)
+            folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
+        keep_from_git(folder)
+
+
+def keep_from_git(folder: Path) -> None:
+    """A full disk may have left the file empty."""
+    if not (ignore := folder / ".gitignore").exists() or not ignore.stat().st_size:
         ignore.write_text("*\n")
 
 
@@ -130,8 +136,8 @@ def read_membership(folder: Path) -> Membership | None:
 
 
 def write_membership(folder: Path, membership: Membership, token: str) -> None:
+    make_folder(folder)
     try:
-        _make_folder(folder)
         replace_file(folder / _NOTE_NAME, msgspec.json.encode(membership), token, durable=True)
     except OSError as error:
         raise DiskError(f"Cannot write to {folder}: {error}. Fix that, then run `bucketlog join` again.") from error

@@ -21,8 +21,8 @@ from typing import Final, Protocol, TypeAlias
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest, xxh3_128, xxh32_intdigest
 
-from bucketlog.errors import Error
-from bucketlog.local.disk import Descriptor, damaged, unusable
+from bucketlog.errors import Corrupt, Error
+from bucketlog.local.disk import Descriptor, LacksFile, damaged, unusable
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, cut
 from bucketlog.protocol.encoding import expand, unpack
@@ -82,7 +82,7 @@ class Table:
 
     def failure(self, error: OSError) -> Error:
         if error.errno in (errno.ENOENT, errno.EIO, errno.EISDIR):
-            return damaged(f"{self.path}: {error.strerror}")
+            return damaged(f"{self.path}: {error.strerror}", LacksFile if error.errno == errno.ENOENT else Corrupt)
         return unusable(self.path, error.strerror)
 
     def _open(self) -> Descriptor:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.local import disk
-from bucketlog.local.disk import Descriptor, damaged, disk_errors, entries, remove_tree, try_lock
+from bucketlog.local.disk import Descriptor, LacksFile, damaged, disk_errors, entries, remove_tree, try_lock
 from bucketlog.local.table import Table
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
@@ -42,9 +42,10 @@ class TableSet:
     def create(cls, folder: Path, env: Environment) -> "TableSet":
         """An empty set. Unless it is sealed, it is deleted once neither it nor its tables are referenced."""
         with disk_errors(folder):
+            (folder / SHELVES).mkdir(exist_ok=True)
             while True:
                 path = folder / SHELVES / env.random.randbytes(16).hex()
-                path.mkdir(parents=True)
+                path.mkdir()
                 with suppress(FileNotFoundError):  # a sweeper may come between the two steps
                     if (lock := try_lock(path)) and path.exists():
                         break
@@ -99,7 +100,7 @@ def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
         except FileNotFoundError:
             lock = None
     if lock is None:
-        raise damaged(f"{path} is missing")
+        raise damaged(f"{path} is missing", LacksFile)
     try:
         refs = unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(name), data), _List).refs
     except Corrupt as error:

@@ -87,13 +87,12 @@ class CatchUp:
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
         """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
-        if await self._is_in_history(held, head):
+        if await self.is_proven_prefix(held, head):
             return
         if not is_damaged:
             await self._require_own_digest()
-        if not await self._is_remembered(held, head):
-            with suppress(Corrupt) if is_damaged else nullcontext():
-                await self.keep_copy()
+        with suppress(Corrupt) if is_damaged else nullcontext():
+            await self.keep_copy()
 
     async def is_proven_prefix(self, held: Position, head: Head) -> bool:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""

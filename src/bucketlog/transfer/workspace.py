@@ -43,7 +43,8 @@ class Workspace:
         with disk_errors(folder):
             while True:
                 path = folder / IMPORTS / name
-                path.mkdir(parents=True, exist_ok=True)
+                path.parent.mkdir(exist_ok=True)
+                path.mkdir(exist_ok=True)
                 with suppress(FileNotFoundError):  # a sweeper may come between the two steps
                     if (lock := try_lock(path)) and path.exists():
                         return cls(TableSet(path, env), lock)

@@ -1,0 +1,72 @@
+"""Whether a checkout's credentials may write, and whether the server that it reaches enforces their conditions."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from bucketlog.bucket.client import Action, BucketClient, Deadline
+from bucketlog.bucket.interface import CREATE, Hint, Stored
+from bucketlog.errors import JoinRefused, Unavailable
+from bucketlog.local.disk import disk_errors
+from bucketlog.protocol import names
+
+_NO_ETAG = f'"{"0" * 32}"'
+
+
+class _Denied(Unavailable):
+    """Again and again, as for credentials that may only read."""
+
+
+class WriteAccess:
+    """Spares a read-only checkout from sending writes. Once one is sent, even a 403 leaves its outcome unknown.
+
+    `init` gave the bucket a full test, but this checkout may reach it through a different server. A denial leaves
+    that server untested, so a checkout that has been denied sends no write until it passes.
+    """
+
+    def __init__(self, folder: Path, client: BucketClient) -> None:
+        self._note = folder / "write-denied"
+        self._client = client
+
+    @property
+    def is_doubted(self) -> bool:
+        return os.access(self._note, os.F_OK)
+
+    def doubt(self) -> None:
+        with disk_errors(self._note):
+            self._note.touch()
+
+    async def is_granted(self) -> bool:
+        """Like `require`, but a denial is an answer."""
+        try:
+            await self.require()
+        except _Denied:
+            return False
+        return True
+
+    async def require(self) -> None:
+        """Tests with an object that nothing depends on. Raises `Unavailable` unless the server passes or fails."""
+        refuses_create = await self._is_refused(CREATE) or await self._is_refused(CREATE)  # the first may land fairly
+        if not (refuses_create and await self._is_refused(_NO_ETAG)):
+            with suppress(OSError):
+                self._note.touch()
+            raise JoinRefused(
+                f"The server for {self._client.bucket.url} ignores conditional writes, so writers would overwrite one "
+                "another. Nothing was joined or written. Use S3, or a server that enforces If-Match and If-None-Match."
+            )
+        with suppress(OSError):
+            self._note.unlink()
+
+    async def _is_refused(self, replaces: str) -> bool:
+        client = self._client
+        reply = await client.ask(
+            Action.PROBE,
+            lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=replaces, timeout_s=wait_s),
+            Deadline(client.env, client.patience_s),
+            accept=lambda failure: failure.status == 412,
+            what="test conditional writes",
+        )
+        if isinstance(reply, Stored) or reply.status == 412:
+            return not isinstance(reply, Stored)
+        error = client.nothing_written(f"write to {client.bucket.url}")
+        raise _Denied(error.problem, advice=error.advice) if reply.hint is Hint.DENIED else error

@@ -1,0 +1,116 @@
+"""A checkout whose folder is damaged, half copied or deleted loses no record, and shows none to others."""
+
+import io
+import shutil
+from contextlib import suppress
+
+import pytest
+from upkeep_helpers import ON_REQUEST, fill, records
+
+from bucketlog import Error, JoinRefused
+from bucketlog.api.database import checkout_of
+from bucketlog.local.state_file import Change, StateFile
+from bucketlog.replica.residence import note_whereabouts
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def two_checkouts(world):
+    """The second was restored from a snapshot, and is closed."""
+    a = await world.start("a", follow=False)
+    await fill(a.db, 30)
+    await a.db.snapshot()
+    await (b := await world.start("b", follow=False)).db.close()
+    return a, b, b.machine.path / ".bucketlog"
+
+
+def tables_in(folder):
+    return {path: path.read_bytes() for path in folder.glob("shelves/*/*") if path.name != "list"}
+
+
+@pytest.mark.parametrize("command", ["join", "init"])
+@virtual
+async def test_records_whose_state_has_gone_back_to_before_its_first_position_are_kept(command):
+    with World(tuning=ON_REQUEST) as world:
+        _, b, folder = await two_checkouts(world)
+        (log := folder / "state/log").unlink()
+        StateFile(log, b.env).install([Change(b"never restored")], lambda: True)
+        tables, world.bucket = tables_in(folder), VirtualBucket(1)
+        if command == "join":
+            await world.start("other")
+        with pytest.raises(JoinRefused):
+            await getattr(b.machine.new_node(), command)()
+        assert tables_in(folder) == tables != {}
+
+
+@pytest.mark.parametrize("lacking", ["shelves/*/list", "shelves/*/*[!t]"])
+@virtual
+async def test_a_clone_that_lacks_the_files_which_its_state_names_joins(lacking):
+    with World(tuning=ON_REQUEST) as world:
+        a, b, folder = await two_checkouts(world)
+        next(folder.glob(lacking)).unlink()
+        await b.machine.new_node().join()
+        assert await records((await world.start("b")).db) == await records(a.db)
+
+
+@virtual
+async def test_a_clone_that_lacks_a_file_is_still_refused_if_the_log_lacks_its_writes():
+    with World(tuning=ON_REQUEST) as world:
+        _, b, folder = await two_checkouts(world)
+        earlier = world.bucket.read("head")
+        await (await world.start("b", follow=False)).db.put("precious", 1)
+        world.bucket.write("head", earlier)
+        next(iter(tables_in(folder))).unlink()
+        tables = tables_in(folder)
+        with pytest.raises(JoinRefused):
+            await b.machine.new_node().join()
+        assert tables_in(folder) == tables
+
+
+@virtual
+async def test_a_damaged_copy_that_history_has_passed_catches_up():
+    with World(tuning=ON_REQUEST) as world:
+        a, _, folder = await two_checkouts(world)
+        await fill(a.db, 40)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        for path, data in tables_in(folder).items():
+            path.write_bytes(data[::-1])
+        assert await records((await world.start("b")).db) == await records(a.db)
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        lambda db: db.import_file(io.BytesIO(b'{"key": "k", "value": 1}\n'), "jsonl"),
+        lambda db: note_whereabouts(checkout_of(db).client, checkout_of(db).folder, None),
+        lambda db: checkout_of(db).env.offload(checkout_of(db).scratch),
+        lambda db: db.put("k", 1),
+        lambda db: db.sync(),
+    ],
+    ids=["import", "note", "scratch", "put", "sync"],
+)
+@virtual
+async def test_a_checkout_that_is_deleted_while_it_is_open_stays_deleted(work):
+    with World(tuning=ON_REQUEST) as world:
+        _, _, folder = await two_checkouts(world)
+        b = await world.start("b", follow=False)
+        shutil.rmtree(folder)
+        with suppress(Error):
+            await work(b.db)
+        await b.db.close()
+        assert not folder.exists()
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@virtual
+async def test_a_gitignore_that_a_full_disk_left_empty_is_written_again(is_finished):
+    with World() as world:
+        await world.start("a")
+        b = world.machine("b").new_node()
+        (ignore := b.machine.path / ".bucketlog/.gitignore").parent.mkdir()
+        if is_finished:
+            await b.join()
+        ignore.write_bytes(b"")
+        await (b.open() if is_finished else b.join())
+        assert ignore.read_text() == "*\n"
