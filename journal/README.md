@@ -75,3 +75,67 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Many machines](many-machines.md) | What limits each workload | |
+
+## Bugs
+
+Each has an entry: who found it, how it showed, its cause, any fix, and its test. The open ones are the README's
+[known issues](../README.md#known-issues).
+
+| Id | Bug | State |
+|---|---|---|
+| [loss-42](bug-loss-42-hole-in-the-trail.md) | after false 404s, `gc` left a hole in the trail | fixed |
+| [loss-50](bug-loss-50-lost-head.md) | lost head | open |
+| [loss-51](bug-loss-51-stale-swap-on-minio.md) | stale swap on MinIO | open |
+| [loss-56](bug-loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
+| [loss-58](bug-loss-58-two-dates-ahead.md) | two dates ahead | open |
+| [loss-59](bug-loss-59-replication-turned-on.md) | replication turned on | open |
+| [loss-60](bug-loss-60-cloned-server.md) | cloned server | open |
+| [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
+| [job-13](bug-job-13-deleted-heartbeat.md) | deleted heartbeat | open |
+| [job-21](bug-job-21-retry-since.md) | retry since | open |
+| [job-22](bug-job-22-retry-drops-delay.md) | retry drops delay | open |
+| [job-23](bug-job-23-order-under-a-limit.md) | order under a limit | open |
+| [job-25](bug-job-25-paused-queue-returning-runner.md) | paused queue returning runner | open |
+| [job-26](bug-job-26-paused-schedule-reapplied.md) | paused schedule reapplied | open |
+| [job-27](bug-job-27-change-of-timezone.md) | change of timezone | open |
+| [job-28](bug-job-28-wrong-date-starts-early.md) | wrong date starts early | open |
+| [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under lock | open |
+| [job-35](bug-job-35-released-jobs-priority.md) | released jobs priority | open |
+| [job-36](bug-job-36-delay-cut-short.md) | delay cut short | open |
+| [leak-08](bug-leak-08-deleted-during-an-import.md) | a value deleted during a large import outlived its erasure | fixed |
+| [leak-09](bug-leak-09-post-beside-a-crowd.md) | beside a crowd of writers, an erased value stayed in its post | fixed |
+| [leak-10](bug-leak-10-oldest-segment-not-cut.md) | after false 404s, an erased value stayed in a segment | fixed |
+| [leak-11](bug-leak-11-erasure-in-the-checkout.md) | erasure in the checkout | open |
+| [leak-13](bug-leak-13-forwarding-address.md) | forwarding address | open |
+| [leak-14](bug-leak-14-refused-recovery.md) | refused recovery | open |
+| [leak-16](bug-leak-16-keys-in-the-workspace.md) | keys in the workspace | open |
+| [leak-17](bug-leak-17-proxy-password.md) | proxy password | open |
+| [hang-08](bug-hang-08-move-back-on-ceph.md) | move back on Ceph | open |
+| [hang-16](bug-hang-16-traced-job.md) | traced job | open |
+| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
+| [hang-19](bug-hang-19-keys-after-access-denied.md) | keys after access denied | open |
+| [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | until idle after a rewind | open |
+| [hang-28](bug-hang-28-root-in-a-checkout.md) | root in a checkout | open |
+| [hang-30](bug-hang-30-timeouts-overrun.md) | timeouts overrun | open |
+| [other-01](bug-other-01-starved-transactions.md) | starved transactions | open |
+| [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
+| [other-04](bug-other-04-after-running-shards.md) | after running shards | open |
+| [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | open |
+| [other-07](bug-other-07-conflict-before-the-timeout.md) | conflict before the timeout | open |
+| [other-09](bug-other-09-resolver-fails.md) | resolver fails | open |
+| [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
+| [other-12](bug-other-12-behind-after-recover.md) | behind after recover | open |
+| [other-13](bug-other-13-copy-made-in-use.md) | copy made in use | open |
+| [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
+| [other-19](bug-other-19-polling-without-follow.md) | polling without follow | open |
+| [other-22](bug-other-22-profile-with-environment-source.md) | profile with environment source | open |
+| [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys reported late | open |
+| [other-25](bug-other-25-new-traits.md) | new traits | open |
+| [other-26](bug-other-26-doctor-and-folders.md) | doctor and folders | open |
+| [other-27](bug-other-27-long-runner-name.md) | long runner name | open |
+| [other-28](bug-other-28-long-fraction.md) | long fraction | open |
+| [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
+| [extra-02](bug-extra-02-copy-cancels-a-write.md) | copy cancels a write | open |
+| [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
+| [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
+| [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |

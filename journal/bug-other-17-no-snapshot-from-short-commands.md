@@ -1,0 +1,13 @@
+# other-17: no snapshot from short commands
+
+State: open
+
+Found by: the `suspects` tester, a model.
+
+Showed: A store that only short commands use gets no snapshot on a slow link.
+
+Cause: A command gives upkeep 5 s (`maintenance/maintainer.py`), and the next one starts the upload afresh.
+
+No fix has been made. Meanwhile: Run `snapshot`, or keep `follow` running.
+
+Test: `test_short_commands_alone_get_a_snapshot_made_on_a_slow_link`, in `tests/known_issues/`, expected to fail.

@@ -1,0 +1,99 @@
+"""Open bugs in following the log, and in the checkout's folder."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+
+from lease_stage import take
+from open_bugs import expect, expect_no, open_bug
+from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
+from upkeep_helpers import head_of
+
+from bucketlog import JoinRefused, Unavailable
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.bucket import Downlink
+
+
+@open_bug("other-19")
+@virtual
+async def test_a_database_that_does_not_follow_stops_polling_after_a_wait(world):
+    a, b = await world.start("a"), await world.start("b", follow=False)
+    waiting = b.spawn(b.db.sync(to=1))
+    await asyncio.sleep(2)
+    await a.db.put("k", 1)
+    await waiting
+    await asyncio.sleep(2)
+    before = world.bucket.count(client="b")
+    await asyncio.sleep(8)
+    sent = world.bucket.count(client="b") - before
+    expect(sent == 0, f"it sent {sent} requests with no call under way")
+
+
+@open_bug("extra-02")
+@virtual
+async def test_a_copy_of_a_checkout_does_not_cancel_the_write_that_the_original_is_making(world):
+    a = await world.start("a")
+    swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+    writing = a.spawn(a.db.put("original", 1))
+    await swap.reached()
+    a.machine.clone("copy")
+    copy = await world.start("copy")
+    await copy.run(copy.db.put("copy", 1))
+    swap.release()
+    with expect_no(Unavailable, "withdrawn"):
+        await writing
+
+
+@open_bug("extra-03")
+@virtual
+async def test_a_holder_on_an_overfull_link_keeps_its_lease(world):
+    world.tuning = AS_IN_A_CROWD
+    writer, far = await world.start("writer"), await world.start("far")
+    lease = await take(far, ttl=5)
+    world.bucket.downlinks["far"] = Downlink(LINK_BYTES_PER_S / 10)
+    await writer.run(write(writer.db, 3 * LINK_BYTES_PER_S / 10, 60))
+    expect(not lease.is_lost, "the lease was lost, though no request failed")
+
+
+@open_bug("other-13")
+@virtual
+async def test_a_copy_made_while_a_checkout_catches_up_can_join(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("old", 1)
+    await a.db.snapshot()
+    b = await world.start("b", follow=False)
+    copy = world.machine("copy")
+    shutil.copytree(b.machine.path / ".bucketlog/shelves", copy.path / ".bucketlog/shelves")
+    await a.db.commit(put={f"new/{n}": n for n in range(50_000)})
+    await b.run(b.db.sync())
+    await b.run(b.db.close())
+    shutil.copytree(b.machine.path, copy.path, ignore=shutil.ignore_patterns("shelves"), dirs_exist_ok=True)
+    node = copy.new_node()
+    with expect_no(JoinRefused, "edited or damaged"):
+        await node.run(node.join())
+
+
+@open_bug("other-17")
+@virtual
+async def test_short_commands_alone_get_a_snapshot_made_on_a_slow_link(world):
+    world.tuning = Tuning(snapshot_least_bytes=2000, snapshot_every_s=0)
+    world.bucket.inject("latency", "PUT", "lineages/", when=lambda key: "/parts/" in key, seconds=6)
+    for n in range(15):
+        node = await world.start(f"c{n % 5}", follow=False)
+        await node.run(node.db.put(f"k{n}", world.bucket.random.randbytes(20_000).hex()))
+        await node.run(node.db.keep_up(only_if_overdue=True))  # as each command does
+        await node.run(node.db.close())
+    assert world.bucket.faults[0].fired
+    expect(head_of(world).index.snapshots[-1].commit, "fifteen commands later, there is no snapshot")
+
+
+@open_bug("hang-30")
+@virtual
+async def test_join_keeps_its_timeout_at_a_silent_bucket(world):
+    await world.start("a")
+    world.bucket.inject("hang", client="b")
+    b, began_at = world.machine("b").new_node(), true_time()
+    with suppress(Unavailable):
+        await b.run(b.join(timeout=1))
+    expect(true_time() - began_at < 3, f"with a timeout of 1 s it took {true_time() - began_at:.1f} s")

@@ -1,0 +1,110 @@
+"""Open bugs in recovery, collection and copies."""
+
+import asyncio
+from contextlib import suppress
+
+from copies.places import FAR, HOME, start_at
+from lease_stage import take
+from open_bugs import expect, expect_no, open_bug
+from upkeep_helpers import joined_records, records, recover
+
+from bucketlog import Diverged, Error, HistoryGone
+from bucketlog_lab.simulation import virtual
+
+HOUR_S = 3600
+
+
+@open_bug("loss-50")
+@virtual
+async def test_saved_writes_outlive_head_and_their_checkout(world):
+    a, b = await world.start("a"), await world.start("b", follow=False)
+    await b.db.close()
+    for n in range(50):
+        await a.run(a.db.put(f"k{n}", n))
+    await a.run(a.db.close())
+    await asyncio.sleep(10)
+    world.bucket.delete("head")
+    await recover(b)
+    kept = await joined_records(world)
+    expect(len(kept) == 50, f"recover kept {len(kept)} of 50 saved puts")
+
+
+@open_bug("loss-51")
+@virtual
+async def test_a_stale_swap_does_not_bring_back_a_deleted_head(world):
+    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+    reading = world.bucket.inject("hold_reply", "GET", "head", client="b", count=1)
+    stale = b.spawn(b.db.put("stale", 1))
+    await reading.reached()
+    for n in range(5):
+        await a.run(a.db.put(f"k{n}", n))
+    world.bucket.delete("head")
+    world.bucket.inject("ignore_if_match", "PUT", "head", count=1)  # as MinIO does for a missing key
+    reading.release()
+    with suppress(Error):
+        await stale
+        kept = await joined_records(world)
+        expect(len(kept) == 6, f"the put was saved, and the log has only {list(kept)}")
+
+
+@open_bug("loss-58")
+@virtual
+async def test_two_dates_that_are_a_month_ahead_drop_no_history(world):
+    b = await world.start("b", follow=False)
+    first = (await b.db.put("k", 1)).commit
+    await b.db.put("k", 2)
+    await b.db.snapshot()
+    world.bucket.clock_error_s = world.machine("a").clock.wall_error_s = 30 * 24 * HOUR_S
+    a = await world.start("a", follow=False)
+    await a.run(a.db.gc())
+    world.bucket.clock_error_s = 0
+    c = await world.start("c", follow=False)
+    with expect_no(HistoryGone):
+        await c.db.get_at("k", first)
+
+
+@open_bug("loss-60")
+@virtual
+async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_original(world):
+    a, b = await world.start("a"), await world.start("b")
+    await a.run(a.db.put("k", 0))
+    await b.run(b.db.sync())
+    await b.run(b.db.close())
+    world.bucket.place(HOME, FAR).objects = dict(world.bucket.objects)  # with their dates
+    lease = await take(a)
+    with suppress(Error):
+        await take(await start_at(world, "b", HOME, FAR))
+        expect(lease.is_lost, "the lease has a holder at each server")
+
+
+@open_bug("other-12")
+@virtual
+async def test_a_checkout_that_slept_through_a_rewind_catches_up_after_a_recovery(world):
+    a, b = await world.start("a"), await world.start("b", follow=False)
+    first = (await a.db.put("k", 1)).commit
+    await b.db.sync()
+    await a.db.put("k", 2)
+    await a.db.rewind(first)
+    await a.db.put("other", 3)
+    await a.db.close()
+    world.bucket.delete("head")
+    await recover(a)
+    with expect_no(Diverged):
+        assert list(await records(b.db)) == ["k", "other"]
+
+
+@open_bug("other-12")
+@virtual
+async def test_a_checkout_that_is_behind_a_rollback_catches_up_after_a_recovery(world):
+    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+    await a.db.put("first", 1)
+    await b.db.sync()
+    await a.db.put("second", 1)
+    earlier = world.bucket.read("head")
+    for n in range(1500):
+        await a.db.put("k", n)
+    await a.db.close()
+    world.bucket.write("head", earlier)
+    await recover(a)
+    with expect_no(Diverged):
+        assert list(await records(b.db)) == ["first", "k", "second"]

@@ -1,0 +1,121 @@
+"""Open bugs that take real processes, signals or users."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from cli.shell import until
+from open_bugs import comes_true, expect, open_bug
+
+import bucketlog
+from bucketlog_lab.store import Fault
+
+BLOCKING_RUNNER = """
+import asyncio, pathlib, time
+import bucketlog
+
+async def job(_):
+    pathlib.Path("started").touch()
+    time.sleep(300)
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        await db.work({"job": bucketlog.JobDefinition(function=job, timeout=1)}, ttl=3)
+
+asyncio.run(main())
+"""
+BUSY_UNTIL_TOLD = """
+import os
+open("started-" + os.environ["BUCKETLOG_JOB_ID"], "w")
+while not os.path.exists("go"):
+    pass
+"""
+WITH_A_SILENT_RESOLVER = """
+import socket, time
+import bucketlog.cli
+
+def look_up(*_, flags=0, **__):
+    if flags & socket.AI_NUMERICHOST:
+        raise socket.gaierror
+    time.sleep(300)
+
+socket.getaddrinfo = look_up
+bucketlog.cli.main()
+"""
+
+
+@open_bug("job-34")
+def test_ctrl_c_under_lock_ends_the_calling_script(cli):
+    """A shell stops its script only if the command that it was waiting for died of the signal."""
+    lock = cli.start("lock", "deploy", "--", "sh", "-c", "echo $$ > pid; exec sleep 300")
+    until(lambda: (cli.folder / "pid").exists() and (cli.folder / "pid").read_text())
+    os.kill(int((cli.folder / "pid").read_text()), signal.SIGINT)  # as the terminal does
+    assert lock.wait(120) in (-signal.SIGINT, 128 + signal.SIGINT)
+    expect(lock.returncode == -signal.SIGINT, "lock exited as though it had handled the signal")
+
+
+@open_bug("job-36", always_shows=False)
+def test_a_delay_is_never_cut_short(cli, url, tmp_path):
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "started"]\n')
+    cli.start("work")
+    bucketlog.join(url, tmp_path / "script")
+    for _ in range(6):
+        time.sleep((0.7 - time.time()) % 1)  # the bucket's date has no fractions of a second
+        with bucketlog.open(tmp_path / "script", follow=False) as db:
+            db.put("last", 1)
+            submitted_at = time.time()
+            assert db.jobs.wait(db.jobs.submit("job", delay=3).id, timeout=120).state == "done"
+        waited_s = (cli.folder / "started").stat().st_mtime - submitted_at
+        expect(waited_s > 2.95, f"a delay of 3 s ended after {waited_s:.2f} s")
+
+
+@open_bug("hang-16", always_shows=False)
+def test_a_traced_job_goes_on_after_an_outage(cli, store):
+    if not shutil.which("strace") or subprocess.run(["strace", "-o", os.devnull, "true"]).returncode:
+        pytest.skip("strace is missing, or may not trace")
+    command = ["strace", "-o", os.devnull, "nice", sys.executable, "-c", BUSY_UNTIL_TOLD]
+    (cli.folder / "bucketlog.toml").write_text(f"[jobs.job]\ncommand = {json.dumps(command)}\n")
+    with bucketlog.open(cli.folder) as db:
+        db.commit(submit=[{"name": "job", "id": str(n)} for n in range(4)])
+        cli.start("work", "-j", "4", "--ttl", "4")
+        until(lambda: len(list(cli.folder.glob("started-*"))) == 4)
+        store.set_faults([Fault("outage")])
+        time.sleep(6)
+        store.clear_faults()
+        (cli.folder / "go").touch()
+        expect(comes_true(20, lambda: not db.jobs.list(state="running")), "a job was never woken")
+
+
+@open_bug("hang-17", always_shows=False)
+def test_an_async_job_that_blocks_its_loop_times_out(cli):
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("job", id="x")
+        cli.start(command=[sys.executable, "-c", BLOCKING_RUNNER])
+        until((cli.folder / "started").exists)
+        (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\n')
+        cli.start("work", "--ttl", "3")
+        expect(comes_true(20, lambda: db.jobs.show("x").has_ended), "20 s into a timeout of 1 s, it is still running")
+
+
+@open_bug("hang-30")
+def test_a_command_ends_at_its_timeout_while_the_resolver_is_silent(cli, store, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://localhost:{store.port}")
+    get = cli.start("get", "k", "--timeout", "1", command=[sys.executable, "-c", WITH_A_SILENT_RESOLVER])
+    expect(comes_true(15, lambda: get.poll() is not None), "it is waiting for the resolver")
+    assert get.returncode == bucketlog.Unavailable.exit_code
+
+
+@open_bug("hang-28")
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to use another user's checkout")
+def test_a_command_run_as_root_leaves_nothing_that_the_checkouts_owner_cannot_write(cli):
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\n')
+    for path in cli.folder, *cli.folder.rglob("*"):
+        os.chown(path, 65534, 65534)
+    cli.start("doctor").communicate(timeout=120)
+    roots = [path.name for path in cli.folder.rglob("*") if path.is_dir() and path.stat().st_uid == 0]
+    expect(not roots, f"the folders {roots} are root's")

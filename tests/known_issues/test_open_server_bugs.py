@@ -1,0 +1,75 @@
+"""Open bugs that show with certain servers, policies or resolvers."""
+
+import json
+import socket
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from open_bugs import expect, expect_no, open_bug
+
+import bucketlog
+from bucketlog_lab.store import Fault
+
+
+@open_bug("hang-08")
+def test_a_move_back_to_a_cleared_place_finishes_on_ceph(store, url, tmp_path):
+    store.set_faults([Fault("bare_if_match")])
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path, follow=False) as db:
+        db.put("k", 1)
+        db.move(f"{url}-second")
+    for key in store.list(f"{url}/"):
+        if not key.endswith("/head"):
+            store.delete(key)
+    with bucketlog.open(tmp_path, follow=False, timeout=10) as db, expect_no(bucketlog.Error, "412"):
+        db.move(url)
+
+
+@open_bug("other-09", always_shows=False)
+def test_a_lease_outlasts_a_resolver_that_fails(cli, store, monkeypatch):
+    def no_answer(*_, **__):
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://localhost:{store.port}")
+    with bucketlog.open(cli.folder, max_staleness=0) as db, expect_no(bucketlog.LeaseLost), db.lease("x", ttl=6):
+        monkeypatch.setattr(socket, "getaddrinfo", no_answer)
+        for _ in range(8):
+            time.sleep(1)
+            db.get("k")
+
+
+@open_bug("other-25", always_shows=False)
+def test_an_open_database_reads_new_traits_at_its_next_denial(cli, store, url):
+    with bucketlog.open(cli.folder, follow=False, timeout=5) as db:
+        store.set_faults([Fault("require_sse", method="PUT")])
+        with pytest.raises(bucketlog.Error):
+            db.put("k", 1)
+        store.write(f"{url}/traits", b'{"sse":"AES256"}')
+        with expect_no(bucketlog.Error, "AccessDenied"):
+            db.put("k", 2)
+
+
+@open_bug("other-26")
+def test_doctor_notices_a_policy_that_denies_shared_output(cli, store, url):
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\nshare_output = true\n')
+    store.set_faults([Fault("denied", method="PUT", prefix=f"{url}/output/")])
+    report, _ = cli.start("doctor", "--json").communicate(timeout=120)
+    findings = json.loads(report)["findings"]
+    expect(any("output" in str(it) and it["severity"] != "ok" for it in findings), "doctor found nothing wrong")
+
+
+@open_bug("other-27")
+def test_a_runner_with_a_long_name_answers_on_minio(minio, tmp_path, monkeypatch):
+    monkeypatch.setenv("BUCKETLOG_AUTHOR", "x" * 150)
+    bucketlog.init(minio.url(uuid.uuid4().hex), tmp_path)
+    control = bucketlog.WorkControl()
+    with bucketlog.open(tmp_path) as db, ThreadPoolExecutor() as pool:
+        pool.submit(db.work, {"job": lambda _: None}, control=control)
+        try:
+            assert db.jobs.wait(db.jobs.submit("job").id, timeout=120).state == "done"
+            [runner] = db.runners.list()
+        finally:
+            control.drain()
+    expect(runner.state == "up", f"a live runner is shown as {runner.state}")
