@@ -125,7 +125,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-09](bug-other-09-resolver-fails.md) | resolver fails | open |
 | [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
 | [other-12](bug-other-12-behind-after-recover.md) | behind after recover | open |
-| [other-13](bug-other-13-copy-made-in-use.md) | copy made in use | open |
 | [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
 | [other-19](bug-other-19-polling-without-follow.md) | polling without follow | open |
 | [other-22](bug-other-22-profile-with-environment-source.md) | profile with environment source | open |

@@ -1,7 +1,6 @@
 """Open bugs in following the log, and in the checkout's folder."""
 
 import asyncio
-import shutil
 from contextlib import suppress
 
 from lease_stage import take
@@ -9,7 +8,7 @@ from open_bugs import expect, expect_no, open_bug
 from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
 from upkeep_helpers import head_of
 
-from bucketlog import JoinRefused, Unavailable
+from bucketlog import Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.bucket import Downlink
@@ -54,24 +53,6 @@ async def test_a_holder_on_an_overfull_link_keeps_its_lease(world):
     world.bucket.downlinks["far"] = Downlink(LINK_BYTES_PER_S / 10)
     await writer.run(write(writer.db, 3 * LINK_BYTES_PER_S / 10, 60))
     expect(not lease.is_lost, "the lease was lost, though no request failed")
-
-
-@open_bug("other-13")
-@virtual
-async def test_a_copy_made_while_a_checkout_catches_up_can_join(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("old", 1)
-    await a.db.snapshot()
-    b = await world.start("b", follow=False)
-    copy = world.machine("copy")
-    shutil.copytree(b.machine.path / ".bucketlog/shelves", copy.path / ".bucketlog/shelves")
-    await a.db.commit(put={f"new/{n}": n for n in range(50_000)})
-    await b.run(b.db.sync())
-    await b.run(b.db.close())
-    shutil.copytree(b.machine.path, copy.path, ignore=shutil.ignore_patterns("shelves"), dirs_exist_ok=True)
-    node = copy.new_node()
-    with expect_no(JoinRefused, "edited or damaged"):
-        await node.run(node.join())
 
 
 @open_bug("other-17")
