@@ -11,13 +11,15 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, suppress
+from contextvars import copy_context
 from functools import cache, partial
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import IO, NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
 from bucketlog.job_clock import current_clock
 from bucketlog.short_turns import short_turns
+from bucketlog.threads import OFFLOADED
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
 
@@ -160,7 +162,7 @@ class Environment:
     async def offload(self, work: Callable[[], T]) -> T:
         """Run slow local work without holding up polls and writes."""
         with short_turns():
-            return await asyncio.to_thread(work)
+            return await asyncio.get_running_loop().run_in_executor(OFFLOADED, copy_context().run, work)
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
         threading.Thread(target=work, name=name, daemon=True).start()
@@ -305,6 +307,13 @@ def _cpu_quotas() -> Iterator[float]:
 def with_python_path(environ: Mapping[str, str]) -> dict[str, str]:
     """The variables for a child interpreter that is to import the same modules as this one."""
     return {**environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
+
+
+def read_some(stream: IO[bytes], most_bytes: int) -> bytes:
+    """Empty only at the end, even of a pipe that another program has made non-blocking."""
+    while (data := stream.read(most_bytes)) is None:
+        select.select([stream], [], [])
+    return data
 
 
 def write_all(descriptor: int, data: bytes) -> None:

@@ -11,6 +11,14 @@ class Error(Exception):
         self.problem = problem.removesuffix(".")  # alone, for a message that has its own next step
         self.advice = advice
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Subclasses take other arguments, and a pool whose worker's error cannot be unpickled hangs."""
+        return _without_init, (type(self), self.args), vars(self)
+
+
+def _without_init(kind: type[Error], args: tuple[object, ...]) -> Error:
+    return kind.__new__(kind, *args)
+
 
 class InvalidInput(Error, ValueError):
     """The request is malformed or past a limit. Nothing was written."""

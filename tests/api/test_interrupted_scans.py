@@ -38,3 +38,18 @@ async def test_a_cancelled_async_scan_goes_on_where_it_was():
     await asyncio.wait([reading])
     await read()
     assert keys == [f"{n:05}" for n in range(4000)]
+
+
+WAYS = {"records": next, "keys": lambda scan: next(scan.keys()), "count": Scan.count, "batches": Scan.raw_batches}
+
+
+@pytest.mark.parametrize("second", WAYS)
+@pytest.mark.parametrize("first", WAYS)
+def test_a_scan_that_has_been_read_refuses_to_give_a_part_for_the_whole(first, second):
+    scan = Scan(iter([batch(0, 10), batch(10, 10)]), 1, "")
+    WAYS[first](scan)
+    if first == second and first in ("records", "batches"):  # these go on where they were
+        WAYS[second](scan)
+    else:
+        with pytest.raises(Error, match="already been read"):
+            WAYS[second](scan)

@@ -52,3 +52,14 @@ async def test_an_outage_between_steps_says_how_far_it_got(monkeypatch):
         world.bucket.heal()
         rest = (await node.run(node.db.delete_prefix("r/"))).deleted
         assert f"It deleted {KEYS - rest:,} records" in str(stopped.value)
+
+
+@virtual
+async def test_an_unknown_step_is_not_taken_for_the_whole_delete(monkeypatch):
+    with World() as world:
+        node = await filled(world)
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS - 1)
+        world.bucket.inject("lost_reply", "PUT", "head", count=1)
+        world.bucket.on_write = lambda key, _: key == "head" and world.bucket.inject("outage")
+        with pytest.raises(Unfinished, match="Run it again"):
+            await node.run(node.db.delete_prefix("r/"))

@@ -104,8 +104,10 @@ def test_a_prefix_is_deleted_in_one_commit(cli, teammate):
 def test_control_characters_never_reach_the_terminal_and_survive_as_json(cli, teammate):
     records = {key: key for key in AWKWARD_KEYS}
     teammate.commit(put=records, message="\x1b]0;title\x07\nsecond line")
-    for words in ["scan"], ["scan", "--json"], ["export"], ["log"], ["watch", "--from", "1", "--to", "1"], ["top"]:
+    for words in ["scan"], ["scan", "--json"], ["log"], ["watch", "--from", "1", "--to", "1"], ["top"]:
         assert not CONTROL.search(cli(*words).out)
+    exporting = cli.on_terminal("export")
+    assert exporting.finish() == 0 and not CONTROL.search(exporting.seen.decode().replace("\r\n", "\n"))
     assert not CONTROL.search(cli("get", "\x1b[1m\x9b", code=3).err)
     assert {line["key"]: line["value"] for line in cli.json_lines("scan")} == records
     rows = [line.split("\t") for line in cli("scan").out.splitlines()]

@@ -73,7 +73,7 @@ class Stream(_Blocking, Iterator[T]):
     _inner: AsyncStream[T]
 
     def __next__(self) -> T:
-        if not self._inner._left and not self._thread.run(self._inner._fill()):
+        if self._inner._is_closed or (not self._inner._left and not self._thread.run(self._inner._fill())):
             raise StopIteration
         return self._inner._take()
 

@@ -53,7 +53,7 @@ from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
-from bucketlog.tasks import Progress, call_on, retrieve_failure, run_all, stop
+from bucketlog.tasks import Progress, call_on, run_all, stop
 
 if TYPE_CHECKING:
     from bucketlog.history.archive import Archive
@@ -218,9 +218,7 @@ class AsyncDatabase(AsyncWrites):
         with suppress(Corrupt):
             if view := checkout.fresh_view(self._max_staleness):
                 return AsyncWatch(self, start, view.position)
-        syncing = asyncio.create_task(checkout.sync())
-        syncing.add_done_callback(retrieve_failure)
-        return AsyncWatch(self, start, syncing)
+        return AsyncWatch(self, start, None)
 
     def log(
         self,
@@ -500,7 +498,7 @@ class AsyncDatabase(AsyncWrites):
             require_binary(file, "write")
             return write_lines(scan.raw_batches(), file, stop)
 
-        return Exported(scan.commit, scan.lineage, await in_thread(checkout, write))
+        return Exported(scan.commit, scan.lineage, await in_thread(checkout, write, file))
 
     async def snapshot(self, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
         """Publish the current records, so that joins start from them. `full` uploads even unchanged parts."""

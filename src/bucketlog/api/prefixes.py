@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Error, Unfinished
+from bucketlog.errors import Error, OutcomeUnknown, Unfinished
 from bucketlog.protocol import documents
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes, prefix_end
@@ -24,7 +24,7 @@ async def delete_in_steps(
 ) -> Saved:
     """The last step is `whole` itself, so that it also takes whatever was written behind the earlier ones."""
     [prefix] = whole.prefixes
-    start, deleted = prefix, 0
+    start, deleted, keys = prefix, 0, list[bytes]()
     try:
         while keys := await checkout.read(partial(_next_step, start, prefix_end(prefix), start == prefix), 0):
             saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
@@ -33,9 +33,11 @@ async def delete_in_steps(
                 on_step(replace(saved, deleted=deleted))
         saved = await save(whole)
     except Error as error:
-        if not deleted:
+        in_doubt = len(keys) if isinstance(error, OutcomeUnknown) else 0
+        if not (deleted or in_doubt):
             raise
-        stopped = f"It deleted {deleted:,} records, and then stopped ({type(error).__name__})."
+        count = f"{deleted:,} or {deleted + in_doubt:,}" if in_doubt else f"{deleted:,}"
+        stopped = f"It deleted {count} records, and then stopped ({type(error).__name__})."
         raise Unfinished(f"{stopped} Run it again to finish.") from error
     return replace(saved, deleted=deleted + (saved.deleted or 0))
 

@@ -4,6 +4,7 @@ A generator would not do. It ends for good at any exception, and then looks as i
 """
 
 import asyncio
+import math
 from asyncio import Task
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from bucketlog.api.results import Position
 from bucketlog.history.events import Event
 from bucketlog.protocol.position import Position as LogPosition
+from bucketlog.tasks import retrieve_failure
 
 if TYPE_CHECKING:
     from bucketlog.api.writes import AsyncWrites
@@ -27,6 +29,7 @@ class AsyncStream(AsyncIterator[T]):
         self._left: list[T] = []  # last first
         self._is_closed = False
         self._filling = asyncio.Lock()  # an interrupted read may still be unwinding when the next begins
+        self._until_closed: asyncio.Timeout | None = None  # around the read that is under way
 
     async def __anext__(self) -> T:
         if not await self._fill():
@@ -34,8 +37,10 @@ class AsyncStream(AsyncIterator[T]):
         return self._take()
 
     async def aclose(self) -> None:
-        """End it early."""
-        self._is_closed, self._left = True, []
+        """End it early, also for a task or thread that is waiting to read it."""
+        if self._until_closed and not self._is_closed:
+            self._until_closed.reschedule(-math.inf)
+        self._is_closed = True
 
     async def _next_batch(self) -> list[T] | None:
         """None at the end. A call that does not return must consume nothing."""
@@ -43,11 +48,18 @@ class AsyncStream(AsyncIterator[T]):
 
     async def _fill(self) -> bool:
         async with self._filling:
-            while not self._left:
-                if self._is_closed or (batch := await self._next_batch()) is None:
-                    return False
-                self._left = batch[::-1]
-        return True
+            while not (self._left or self._is_closed):
+                try:
+                    async with asyncio.timeout(None) as self._until_closed:
+                        if (batch := await self._next_batch()) is None:
+                            return False
+                        self._left = batch[::-1]
+                except TimeoutError:
+                    if not self._is_closed:
+                        raise
+                finally:
+                    self._until_closed = None
+        return not self._is_closed
 
     def _take(self) -> T:
         item = self._left[-1]
@@ -62,13 +74,13 @@ class AsyncWatch(AsyncStream[Event]):
         self,
         database: "AsyncWrites",
         start: Callable[[int | LogPosition], "Feed"],
-        after: "int | LogPosition | Task[LogPosition]",
+        after: int | LogPosition | None,
     ) -> None:
         super().__init__(database)
         self._commit: int | None = None
         self._complete_through = 0  # once the batch has been handed out
         self._start = start
-        self._after = after
+        self._after: int | LogPosition | Task[LogPosition] | None = self._now() if after is None else after
         self._feed: Feed | None = None
 
     @property
@@ -81,12 +93,23 @@ class AsyncWatch(AsyncStream[Event]):
 
     async def aclose(self) -> None:
         await super().aclose()
-        if self._feed:
-            await self._feed.close()
+        async with self._filling:
+            if self._feed:
+                await self._feed.close()
+
+    def _now(self) -> Task[LogPosition]:
+        (syncing := asyncio.create_task(self._database._checkout.sync())).add_done_callback(retrieve_failure)
+        return syncing
 
     async def _started(self) -> "Feed":
         if self._feed is None:
-            after = await asyncio.shield(self._after) if isinstance(self._after, Task) else self._after
+            if self._after is None:  # it has said that it could not start
+                self._after = self._now()
+            try:
+                after = await asyncio.shield(self._after) if isinstance(self._after, Task) else self._after
+            except Exception:
+                self._after = None
+                raise
             self._commit = after.commit if isinstance(after, LogPosition) else after
             self._feed = self._start(after)
         return self._feed

@@ -44,16 +44,24 @@ class Scan:
         self._batches = _all_of([batch] for batch in chain([first] if first else [], batches))
         self._records = _all_of(map(partial(_records_of, commit, lineage), self._batches))
         self._until_pause = _RECORDS_BETWEEN_PAUSES
+        self._reader: object = None
+
+    def _read_by(self, reader: Iterator[T]) -> Iterator[T]:
+        """Any other would get only what this one has left."""
+        if self._reader is not None and self._reader is not reader:
+            raise Error("This scan has already been read, or was interrupted. Scan again.")
+        self._reader = reader
+        return reader
 
     def __bool__(self) -> bool:
         """Whether it found any record, however many have been read."""
         return not self._is_empty
 
     def __iter__(self) -> Iterator[Record]:
-        return self._records
+        return self._read_by(self._records)
 
     def __next__(self) -> Record:
-        return next(self._records)
+        return next(iter(self))
 
     def __aiter__(self) -> Self:
         return self
@@ -63,21 +71,21 @@ class Scan:
             self._until_pause = _RECORDS_BETWEEN_PAUSES
             await asyncio.sleep(0)  # a long scan must not hold up renewals
         self._until_pause -= 1
-        for record in self._records:
+        for record in self:
             return record
         raise StopAsyncIteration
 
     def keys(self) -> Iterator[str]:
         """The keys alone."""
-        return _all_of(map(bytes.decode, keys) for keys, _, _ in self._batches)
+        return self._read_by(_all_of(map(bytes.decode, keys) for keys, _, _ in self._batches))
 
     def count(self) -> int:
         """How many records there are, without decoding them."""
-        return sum(len(keys) for keys, _, _ in self._batches)
+        return sum(self._read_by(len(keys) for keys, _, _ in self._batches))
 
     def raw_batches(self) -> Iterator[Columns]:
         """Columns of UTF-8 keys, compact JSON values and versions: the fastest way through many records."""
-        return self._batches
+        return self._read_by(self._batches)
 
 
 def _records_of(commit: int, lineage: str, batch: Columns) -> Iterator[Record]:
@@ -201,6 +209,21 @@ class PendingRead(Generic[T]):
 class PendingScan(PendingRead[Scan]):
     """Read it with `async for`, or `await` it for a `Scan`."""
 
-    async def __aiter__(self) -> AsyncIterator[Record]:
-        async for record in await self:
-            yield record
+    def __aiter__(self) -> AsyncIterator[Record]:
+        return _ScanOnceRead(self)
+
+
+class _ScanOnceRead(AsyncIterator[Record]):
+    """Not a generator, which after a failure or a timeout would seem to have no more records."""
+
+    def __init__(self, pending: PendingScan) -> None:
+        self._pending = pending
+        self._scan: Scan | None = None
+
+    async def __anext__(self) -> Record:
+        if self._scan is None:
+            self._scan = await self._pending
+        return await anext(self._scan)
+
+    async def aclose(self) -> None:
+        self._scan = Scan(iter(()), 0, "")

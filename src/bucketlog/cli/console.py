@@ -11,11 +11,12 @@ from functools import partial
 from typing import Any
 
 from bucketlog.cli import text
-from bucketlog.environment import uptime_s, write_all
+from bucketlog.environment import read_some, uptime_s, write_all
 from bucketlog.errors import DiskError, Error, InvalidInput
 
 STDIN, STDOUT, STDERR = 0, 1, 2
 _REDRAW_S = 0.1
+_READ_BYTES = 1 << 20
 _CLEAR_LINE = b"\r\x1b[K"
 
 
@@ -37,8 +38,11 @@ class Console:
 
     def read(self, most_bytes: int) -> bytes:
         """Standard input, to its end."""
-        with open(STDIN, "rb", closefd=False) as stream:
-            return self.unread + stream.read(most_bytes - len(self.unread))
+        data = bytearray(self.unread)
+        with open(STDIN, "rb", buffering=0, closefd=False) as stream:
+            while len(data) < most_bytes and (more := read_some(stream, min(_READ_BYTES, most_bytes - len(data)))):
+                data += more
+        return bytes(data)
 
     def write(self, data: bytes) -> None:
         """Unbuffered, so that a result is out before the checkout closes."""

@@ -93,6 +93,8 @@ def address(text: str) -> tuple[str, int]:
 
 
 def _amount(text: str, units: dict[str, int], expected: str) -> float:
+    if units is _SECONDS and text.endswith("M"):
+        raise ArgumentTypeError(f"{text!r} may mean months or minutes: write days, as in 180d, or minutes, as in 6m")
     unit = units.get(text[-1:].lower())
     try:
         amount = float(text[:-1]) * unit if unit else float(text)

@@ -128,8 +128,10 @@ class Feed(reading.Resumable[Batch]):
             async with aclosing(archive.imported_by(frame.commit, self._import_from, self._end)) as imported:
                 async for changes in imported:
                     if changes.keys:
-                        self._import_from = changes.keys[-1] + b"\0"
-                        yield [*decoded(changes, self._start, self._end, lineage)], self._commit
+                        if events:  # the last batch is held back, to go with the import's own commit
+                            self._import_from = changes.keys[0]
+                            yield events, self._commit
+                        events = [*decoded(changes, self._start, self._end, lineage)]
             self._import_from = self._start
         else:
             changes = await self._sieve.changes(frame, self._start, self._end)

@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from bucketlog.protocol.numbers import ExactFloat, decode_exactly, read_fraction
+from bucketlog.protocol.numbers import ExactFloat, decode_exactly, decode_stored, read_fraction
 
 _ESCAPED_COLON = re.compile(rb"\\u003[aA]")
 _MAX_RECODED_BYTES = 8 << 20  # msgspec's encoder crashes the process if it runs out of memory
@@ -41,10 +41,7 @@ def decode_value(stored: bytes) -> Any:
     value = _decode_roughly(stored)
     if encode_decoded(value) == stored:  # far cheaper than looking at each number
         return value
-    try:
-        return decode_exactly(stored)
-    except msgspec.ValidationError:  # an exponent of 19 digits, which no arithmetic can tell from 0
-        return value
+    return decode_stored(stored)
 
 
 def decode_input(text: bytes) -> Any:

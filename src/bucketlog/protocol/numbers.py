@@ -76,6 +76,19 @@ class ExactFloat(float):
 
 def read_fraction(text: str) -> float:
     """A number with a point or an exponent. It is a plain float if writing that back would give the same number."""
+    if len(text) > MAX_NUMBER_BYTES:
+        raise ValueError(f"a number has over {MAX_NUMBER_BYTES:,} characters")
+    return _fraction(text)
+
+
+def _read_stored_fraction(text: str) -> float:
+    try:
+        return _fraction(text)
+    except ValueError:  # an exponent of 19 digits, which no arithmetic can tell from 0
+        return float(text)
+
+
+def _fraction(text: str) -> float:
     number = float(text)
     if (len(text) <= _SURE_DIGITS and 1e-300 < abs(number) < 1e300) or repr(number) == text:
         return number
@@ -88,6 +101,7 @@ def read_fraction(text: str) -> float:
 
 
 decode_exactly = msgspec.json.Decoder(float_hook=read_fraction).decode
+decode_stored = msgspec.json.Decoder(float_hook=_read_stored_fraction).decode
 
 
 def add_numbers(value: bytes, amount: bytes) -> bytes | None:

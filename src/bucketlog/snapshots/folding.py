@@ -1,5 +1,7 @@
 """Turns a view into parts, off the event loop."""
 
+import asyncio
+import io
 import threading
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -8,17 +10,27 @@ from typing import TypeVar
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.local.table import Table
 from bucketlog.protocol.head import Head
+from bucketlog.tasks import retrieve_failure
 
 T = TypeVar("T")
 
 
-async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T]) -> T:
-    """A thread cannot be cancelled, so it is told to stop when its caller is."""
-    stop = threading.Event()
+async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T], lent: object = None) -> T:
+    """A thread cannot be cancelled, so it is told to stop when its caller is.
+
+    If the caller has `lent` it a stream that it could seek in and use again, it also waits for the thread to let go.
+    A pipe may hold a thread for ever.
+    """
+    stop, task = threading.Event(), None
+    working = checkout.env.offload(partial(work, stop))
+    if isinstance(lent, io.IOBase) and not lent.closed and lent.seekable():
+        (task := asyncio.ensure_future(working)).add_done_callback(retrieve_failure)
     try:
-        return await checkout.env.offload(partial(work, stop))
+        return await (asyncio.shield(task) if task else working)
     finally:
         stop.set()
+        if task and not task.done():
+            await asyncio.wait([task], timeout=checkout.timeout_s)
 
 
 async def parts_of(checkout: Checkout, view: LocalView, imported: Sequence[Table] = ()) -> list[Table]:

@@ -5,7 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, count, islice
+from itertools import chain, count, islice, takewhile
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
@@ -26,6 +26,7 @@ _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
 _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
+_QUOTE_INSIDE_CELL: Final = re.compile(rb'(?:^|\t)[^"\t\n]++"', re.MULTILINE)  # of TSV
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
 
@@ -42,6 +43,8 @@ class Dialect(Struct, frozen=True):
     quoting: str | None  # None is "double", but doubts a quoted cell that seems to hold rows
     is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
     width: int = 0  # of the header, once that is known
+    spare_columns: int = 0  # those that end the header with no name, which rows may leave out
+    has_spaced_rows: bool = False  # so a space after a delimiter is no sign of prose
 
 
 def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]]:
@@ -93,13 +96,19 @@ def _reader(chunk: Chunk, dialect: Dialect, then: Iterable[str] = ()) -> "Reader
 def _is_prose(cells: list[str], dialect: Dialect) -> bool:
     """As in an address, where the commas that make a line look like a row each have a space after them."""
     text, mark = "".join(cell for cell in cells if "\n" in cell), dialect.delimiter
-    return mark in ",;" and not dialect.is_spaced and 0 < text.count(mark) == text.count(f"{mark} ")
+    is_spaced = dialect.is_spaced or dialect.has_spaced_rows
+    return mark in ",;" and not is_spaced and 0 < text.count(mark) == text.count(f"{mark} ")
 
 
 def _are_rows(lines: Iterable[bytes], dialect: Dialect) -> bool:
     """Whether each line has a cell for every column, if quotes are text."""
     delimiter = dialect.delimiter.encode()
-    return {line.count(delimiter) + 1 for line in lines if line.strip()} == {dialect.width}
+    rows = [line for line in lines if line.strip()]
+    return bool(rows) and all(
+        row.count(delimiter) >= dialect.width - dialect.spare_columns - 1
+        and row.rstrip(delimiter + b"\r\n").count(delimiter) < dialect.width
+        for row in rows
+    )
 
 
 def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
@@ -115,14 +124,29 @@ def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
 def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, Iterator[Chunk]]:
     """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
     held = _first(chunks)
-    size = sum(len(chunk.data) for chunk in held)
+    sample = Chunk(1, b"".join(chunk.data for chunk in held))
+    is_stray = bool(_QUOTE_INSIDE_CELL.search(sample.data))
     try:
-        _check_quotes(sample := Chunk(1, b"".join(chunk.data for chunk in held)), dialect)
+        _check_quotes(sample, dialect)
     except BadLine as error:
-        may_close_later = isinstance(error, Unclosed) and size >= _SAMPLE_BYTES
-        if isinstance(error, BadQuotes) and not may_close_later and _are_rows(io.BytesIO(sample.data), dialect):
-            dialect = replace(dialect, quoting="none")
-    return dialect, chain(held, chunks)
+        may_close_later = isinstance(error, Unclosed) and len(sample.data) >= _SAMPLE_BYTES
+        is_stray |= isinstance(error, BadQuotes) and not may_close_later
+    if is_stray and _are_rows(io.BytesIO(sample.data), dialect):
+        return replace(dialect, quoting="none"), chain(held, chunks)
+    return dialect, _quoted_one_way(chain(held, chunks), dialect)
+
+
+def _quoted_one_way(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
+    """A spreadsheet would have quoted a cell that holds a quote, so a late one puts the others' quotes in doubt."""
+    has_quoted_cell, stray_line = False, 0
+    for chunk in chunks:
+        yield chunk  # in which parsing may find an earlier fault
+        if b'"' in (data := chunk.data):
+            has_quoted_cell |= data.startswith(b'"') or b'\t"' in data or b'\n"' in data
+            if not stray_line and (stray := _QUOTE_INSIDE_CELL.search(data)) and _are_rows(io.BytesIO(data), dialect):
+                stray_line = chunk.first_line + data.count(b"\n", 0, stray.end())
+            if has_quoted_cell and stray_line:
+                raise BadQuotes(stray_line, f"A quote stands inside a cell. {_IF_TEXT}; if not, --quoting double")
 
 
 def _check_quotes(chunk: Chunk, dialect: Dialect) -> None:
@@ -208,6 +232,7 @@ class CsvRows(Struct, frozen=True, tag=True):
     key: str
     prefix: str
     types: dict[str, str]
+    spare_cells: int = 0  # empty ones past the header's, with which every row ends
 
     @property
     def names_bytes(self) -> int:
@@ -234,9 +259,10 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def _by_name(self, cells: list[str]) -> dict[str, Any]:
         columns = self.columns
-        if len(cells) != len(columns) and (any(cells[len(columns) :]) or {*columns[len(cells) :]} - {*self.unnamed}):
+        if (self.spare_cells or len(cells) != len(columns)) and not self._fits(cells):
+            first = f", and the first row {len(columns) + self.spare_cells}" * bool(self.spare_cells)
             raise InvalidInput(
-                f"The header has {len(columns)} columns and this row has {len(cells)}. "
+                f"The header has {len(columns)} columns and this row has {len(cells)}{first}. "
                 f"Give every row a cell for each, and quote cells that hold {self.dialect.delimiter!r}"
             )
         row = dict(zip(columns, cells))  # noqa: B905 (the keyword costs a tenth of the parsing)
@@ -244,6 +270,13 @@ class CsvRows(Struct, frozen=True, tag=True):
             if row.get(column) == "":
                 del row[column]
         return row
+
+    def _fits(self, cells: list[str]) -> bool:
+        """An empty cell too many in only some rows is what an unquoted delimiter leaves, having shifted the rest."""
+        width = len(self.columns)
+        if len(cells) < width and not self.spare_cells:
+            return {*self.columns[len(cells) :]} <= {*self.unnamed}
+        return len(cells) == width + self.spare_cells and not any(cells[width:])
 
 
 def read_header(
@@ -278,12 +311,24 @@ def read_header(
         if dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data:
             dialect, settled = _settle_quoting(body, dialect)
             layout, body = replace(layout, dialect=dialect), chain(settled)
-        return layout, _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), dialect)
+        held = _first(body)
+        layout, body = _with_style_of(Chunk(1, b"".join(chunk.data for chunk in held)), layout), chain(held, body)
+        return layout, _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
     if start.data:
         find_header(start)
     if not options.has_header:
         return CsvRows(Dialect(",", None), [], [], key, options.prefix, {}), iter(())
     raise InvalidInput(f"The file is empty. CSV needs a header with the column {key!r}.")
+
+
+def _with_style_of(sample: Chunk, layout: CsvRows) -> CsvRows:
+    """What the first rows show, and the header does not."""
+    rows: list[list[str]] = []
+    with suppress(BadLine):  # parsing will name it
+        rows.extend(cells for *_, cells in islice(_rows(sample, layout.dialect), _SAMPLE_ROWS))
+    spare = rows[0][len(layout.columns) :] if rows else []
+    dialect = replace(layout.dialect, has_spaced_rows=any(cell.startswith(" ") for row in rows for cell in row[1:]))
+    return replace(layout, dialect=dialect, spare_cells=0 if any(spare) else len(spare))
 
 
 def _best_header(chunk: Chunk, key: str, delimiters: str, quoting: str | None) -> _Header:
@@ -324,7 +369,8 @@ def _header(chunk: Chunk, dialect: Dialect) -> _Header:
     line, next_line, cells = next(_rows(chunk, replace(dialect, is_spaced=True)), no_row)
     later_cells = next(_rows(chunk, dialect), no_row)[2][1:]
     is_spaced = any(later_cells) and all(cell.startswith(" ") for cell in later_cells if cell)
-    dialect = replace(dialect, is_spaced=is_spaced, width=len(cells))
+    spare_columns = sum(1 for _ in takewhile(lambda cell: not cell.strip(), reversed(cells)))
+    dialect = replace(dialect, is_spaced=is_spaced, width=len(cells), spare_columns=spare_columns)
     return _Header(dialect, line, next_line, [cell.strip() for cell in cells])
 
 

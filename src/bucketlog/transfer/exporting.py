@@ -1,7 +1,10 @@
 """Writes records as JSON Lines of {"key", "value"}."""
 
 import gzip
+import io
 import os
+import re
+import select
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -16,6 +19,7 @@ from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
 
 _ESCAPED: Final = bytes(range(32)) + b'"\\'
+_DESCRIPTOR: Final = re.compile(r"/dev/std(out|err)|/(dev|proc/[^/]+)/fd/[0-9]+")
 _GZIP_LEVEL: Final = 1  # higher levels take several times as long as the export itself
 
 
@@ -28,25 +32,37 @@ def write_lines(batches: Iterable[Columns], stream: IO[bytes], stop: threading.E
             keys = [json.encode(key.decode())[1:-1] for key in keys]
         pieces = [b'{"key":"', b"", b'","value":', b"", b"}\n"] * len(keys)
         pieces[1::5], pieces[3::5] = keys, values
-        rest = b"".join(pieces)
-        while rest:  # an unbuffered stream may take only some
-            written = stream.write(rest)
-            rest = rest[written:] if written else b""
+        _write_all(stream, b"".join(pieces))
         count += len(keys)
     stream.flush()
     return count
+
+
+def _write_all(stream: IO[bytes], data: bytes) -> None:
+    """An unbuffered stream may take only some, or if it is non-blocking, none. Other objects may give no count."""
+    while data:
+        written: int | None = stream.write(data)
+        if written is None and isinstance(stream, io.RawIOBase):
+            select.select([], [stream], [])
+        else:
+            data = b"" if written is None else data[written:]
+
+
+def is_descriptor(path: Path) -> bool:
+    """Whether it names a file that is already open, and perhaps being added to."""
+    return bool(_DESCRIPTOR.fullmatch(os.path.abspath(path)))
 
 
 @contextmanager
 def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
     """A file that appears whole or not at all, gzipped if its name ends in .gz. A device or pipe is just written to."""
     with disk_errors(path):
-        is_special = path.exists() and not path.is_file()
+        is_special = is_descriptor(path) or (path.exists() and not path.is_file())
         target = path if is_special else path.resolve()
         draft = target if is_special else target.with_name(f".{env.random.randbytes(8).hex()}.partial")
         try:
             with ExitStack() as files:
-                stream: IO[bytes] = files.enter_context(draft.open("wb"))
+                stream: IO[bytes] = files.enter_context(draft.open("ab" if is_special else "wb"))
                 if not is_special and target.exists():
                     os.chmod(draft, target.stat().st_mode)
                 if path.suffix == ".gz":

@@ -57,7 +57,7 @@ class Importer:
         is_over = False
         try:
             await self._checkout.sync()  # an unusable store is found before the sorting, not after it
-            workspace, runs = await in_thread(self._checkout, self._sort)
+            workspace, runs = await in_thread(self._checkout, self._sort, self._file)
             decision = await self._commit(workspace, runs, message, fences) if runs else None
             is_over = True
             return decision

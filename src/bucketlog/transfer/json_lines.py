@@ -16,10 +16,13 @@ from bucketlog.protocol.documents import (
     require_value_limits,
 )
 from bucketlog.protocol.json_text import check_input
+from bucketlog.protocol.records import MAX_NUMBER_BYTES
 from bucketlog.transfer.source import BadLine, Chunk, text_of
 
 Pairs = tuple[list[bytes], list[bytes]]  # keys and values
 
+_NUMERALS_AS_ZEROS: Final = bytes.maketrans(b"123456789.eE+-", b"0" * 14)
+_OVERLONG_NUMBER: Final = b"0" * (MAX_NUMBER_BYTES + 1)
 _BATCH_BYTES: Final = 64 << 10
 _SEAM: Final = b",-0E0,"  # valid between two values, and seldom found inside one
 _MONGO_IDS: Final = "$oid", "$uuid", "$numberLong", "$numberInt"  # how mongoexport wraps one
@@ -68,6 +71,8 @@ class JsonLines(Struct, frozen=True, tag=True):
         if max(map(len, values)) > 2 * MAX_NESTING:
             for value in values:
                 if len(value) > MAX_VALUE_BYTES or value.count(b"[") + value.count(b"{") > MAX_NESTING:
+                    return None
+                if len(value) > MAX_NUMBER_BYTES and _OVERLONG_NUMBER in value.translate(_NUMERALS_AS_ZEROS):
                     return None
         return keys, values
 

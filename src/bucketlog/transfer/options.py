@@ -15,6 +15,7 @@ from bucketlog.protocol.numbers import read_fraction
 
 _FORMAT_BY_SUFFIX: Final = {".csv": "csv", ".tsv": "tsv", ".jsonl": "jsonl", ".ndjson": "jsonl"}
 _INTEGER: Final = re.compile(r"[+-]?[0-9]+")
+_THOUSANDS: Final = re.compile(r"[+-]?[1-9][0-9]{0,2}\.000")  # as much of Europe writes them
 _DECIMAL: Final = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
 
 
@@ -71,7 +72,7 @@ def _require_choice(what: str, given: object, *choices: str | None) -> None:
 
 def _integer(cell: str) -> int:
     whole, _, fraction = cell.partition(".")
-    if not _INTEGER.fullmatch(whole) or fraction.strip("0"):
+    if not _INTEGER.fullmatch(whole) or fraction.strip("0") or _THOUSANDS.fullmatch(cell):
         raise ValueError
     return int(whole)
 
@@ -92,7 +93,7 @@ def _boolean(cell: str) -> bool:
 
 # Each type's converter, and how its cells are written.
 TYPES: Final[dict[str, tuple[Callable[[str], Any], str]]] = {
-    "int": (_integer, "a whole number such as -1234"),
+    "int": (_integer, "a whole number such as -1234, with no mark between thousands"),
     "float": (_float, "a number such as -1234.5"),
     "number": (_number, "a number such as -1234.5"),
     "bool": (_boolean, "true, false, yes, no, 1 or 0"),

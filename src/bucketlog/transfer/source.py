@@ -16,6 +16,7 @@ from typing import IO, Any, Final
 
 from msgspec import Struct
 
+from bucketlog.environment import read_some
 from bucketlog.errors import InvalidInput
 from bucketlog.local.workers import raise_if_stopped
 from bucketlog.protocol.documents import MAX_VALUE_BYTES
@@ -55,8 +56,9 @@ def text_of(data: bytes, first_line: int) -> str:
 class Source(io.RawIOBase):
     """Counts what it reads, and can look at the start of a stream that cannot seek."""
 
-    def __init__(self, stream: IO[bytes], encoding: str | None) -> None:
+    def __init__(self, stream: IO[bytes], encoding: str | None, is_named_gzip: bool = False) -> None:
         self._stream = stream
+        self._is_named_gzip = is_named_gzip
         self._encoding = encoding
         self._ahead = b""
         self.bytes_read = 0
@@ -69,7 +71,7 @@ class Source(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        data = self._ahead[: len(buffer)] or self._stream.read(len(buffer))
+        data = self._ahead[: len(buffer)] or read_some(self._stream, len(buffer))
         self._ahead = self._ahead[len(data) :]
         self.bytes_read += len(data)
         buffer[: len(data)] = data
@@ -102,8 +104,10 @@ class Source(io.RawIOBase):
     def _blocks(self) -> Iterator[bytes]:
         """In UTF-8 with no byte-order mark, and with a line feed at the end of each line."""
         try:
-            while len(self._ahead) < len(_GZIP_MAGIC) and (more := self._stream.read(1)):
+            while len(self._ahead) < len(_GZIP_MAGIC) and (more := read_some(self._stream, 1)):
                 self._ahead += more
+            if self._is_named_gzip and not self._ahead:
+                raise EOFError("the file is empty")
             buffered = io.BufferedReader(self)
             reader = gzip.GzipFile(fileobj=buffered) if self._ahead == _GZIP_MAGIC else buffered
             blocks: Iterator[bytes] = iter(partial(reader.read, _BLOCK_BYTES), b"")
@@ -175,4 +179,4 @@ def opened(file: File, encoding: str | None) -> Iterator[Source]:
     except OSError as error:
         raise InvalidInput(f"Could not read {os.fspath(file)}: {error.strerror}. Check the path.") from error
     with stream:
-        yield Source(stream, encoding)
+        yield Source(stream, encoding, os.fsdecode(file).lower().endswith(".gz"))

@@ -2,14 +2,16 @@
 
 import io
 import os
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import IO, cast
 
 from bucketlog.cli import text
-from bucketlog.cli.console import STDIN, Console
+from bucketlog.cli.console import STDIN, STDOUT, Console
 from bucketlog.cli.options import AT, MESSAGE, OFFLINE, PREFIX, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
+from bucketlog.transfer.exporting import is_descriptor
 
 
 @takes(
@@ -72,12 +74,21 @@ async def import_file(session: Session) -> None:
 )
 async def export(session: Session) -> None:
     args, console = session.args, session.console
+    path = None if _is_standard_output(args.output) else args.output
     async with session.open() as db:
-        done = await db.export(args.output or cast(IO[bytes], _Output(console)), args.prefix, at=args.at)
-        if args.output:
+        done = await db.export(path or cast(IO[bytes], _Output(console)), args.prefix, at=args.at)
+        if path:
             console.done(done, f"Exported {text.counted(done.records, 'record')} at {session.place(done.commit)}.")
         else:
             session.note_count(done.records, "record", done.commit, done.lineage)
+
+
+def _is_standard_output(name: str | None) -> bool:
+    if name and name != "-":
+        with suppress(OSError):
+            return is_descriptor(Path(name)) and os.path.samestat(os.stat(name), os.fstat(STDOUT))
+        return False
+    return True
 
 
 class _Output(io.RawIOBase):
@@ -85,7 +96,7 @@ class _Output(io.RawIOBase):
         self._console = console
 
     def write(self, lines: bytes) -> int:  # type: ignore[override]
-        self._console.write(text.safe_json(lines))
+        self._console.write(text.safe_json(lines) if self._console.is_terminal(STDOUT) else lines)
         return len(lines)
 
 

@@ -1,0 +1,17 @@
+# wrong-23: stray quotes swallowed rows of an untidy table
+
+State: fixed
+
+**Found by** the `suspects` tester, a model.
+
+**Showed.** Two of four rows were lost, with exit 0.
+
+**Cause.** A quoted cell's lines looked like rows only if each had exactly the header's width, and never if a space
+followed each comma.
+
+**Fix.** Spare delimiters and unnamed last columns are allowed for. Spaces after commas count as prose only if the
+table's first rows have none. Swallowed rows that alone have such spaces still read as an address would.
+
+**Cost.** A few more sound files need `--quoting double`.
+
+**Test.** `test_stray_quotes_swallow_no_row_of_an_untidy_table`.

@@ -1,0 +1,58 @@
+"""Where an async feed or scan begins, and where it stands, is never off by a record."""
+
+import asyncio
+
+import pytest
+from upkeep_helpers import ON_REQUEST, bulk_import
+
+from bucketlog import Unavailable
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@virtual
+async def test_a_feed_that_could_not_start_says_so_once_and_then_starts():
+    with World() as world:
+        a = await world.start("a", max_staleness=0, follow=False)
+        world.bucket.inject("outage")
+        feed = a.db.watch()
+        await asyncio.sleep(100)
+        world.bucket.heal()
+        with pytest.raises(Unavailable):
+            await anext(feed)
+        reading = asyncio.ensure_future(anext(feed))
+        await asyncio.sleep(0)
+        await a.db.put("k", 1)
+        assert (await reading).key == "k"
+
+
+@pytest.mark.parametrize("count", [1, 70])
+@virtual
+async def test_after_the_last_record_of_an_import_a_feed_stands_at_that_import(count):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a")
+        first = (await a.db.put("first", 1)).commit
+        imported = await bulk_import(a.db, {f"i/{n}": n for n in range(count)})
+        feed, places = a.db.watch(after=first), []
+        for _ in range(count):
+            await anext(feed)
+            places.append(feed.commit)
+        assert places == [first] * (count - 1) + [imported]
+
+
+@virtual
+async def test_an_async_scan_goes_on_after_an_outage_and_a_timeout():
+    with World() as world:
+        a = await world.start("a", max_staleness=0, follow=False)
+        await a.db.commit(put={f"k{n:04}": n for n in range(3000)})
+        records, values = aiter(a.db.scan()), []
+        world.bucket.inject("outage")
+        with pytest.raises(Unavailable):
+            await anext(records)
+        world.bucket.heal()
+        values.append((await anext(records)).value)
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0):
+                async for record in records:
+                    values.append(record.value)
+        assert values + [record.value async for record in records] == list(range(3000))

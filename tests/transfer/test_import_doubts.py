@@ -1,0 +1,180 @@
+"""Files and streams that could be misread are read rightly, or refused."""
+
+import asyncio
+import io
+import os
+import threading
+from contextlib import suppress
+
+import pytest
+from test_import_parsing import imported
+from transfer_helpers import TINY, lines_of, numbered
+
+import bucketlog
+from bucketlog import InvalidInput, aio
+from bucketlog.protocol.documents import encode_value, parse_json
+from bucketlog.protocol.json_text import decode_value
+from bucketlog.protocol.numbers import ExactFloat
+from bucketlog.tuning import Tuning
+
+LONG_FRACTION = "0." + "7" * 5000
+
+
+@pytest.fixture(params=[Tuning(), TINY], ids=["whole", "chunked"])
+def tuning(request):
+    return request.param
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        b"id,price,stock,note\n1,950,7,new\n2,1,250,4,\n3,80,2,\n",
+        b"id,price,stock,note\n2,1,250,4,\n1,950,7,new\n",
+        b"id,price,stock,note\n1,950,7,new,\n2,1,250,4,,\n",
+        b'id,name,city,note\n1,Ann,Rome,new\n2, "Smith, John",Paris,\n',
+    ],
+)
+def test_an_unquoted_comma_shifts_no_cell(table, tuning):
+    with pytest.raises(InvalidInput, match="this row has"):
+        imported(table, tuning, key="id")
+
+
+def test_every_row_may_end_in_a_spare_comma(tuning):
+    rows = {"1": {"id": "1", "item": "nut"}, "2": {"id": "2", "item": ""}}
+    assert imported(b"id,item\n1,nut,\n2,,\n", tuning, key="id") == rows
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        b'id,item\n1,"pipe\n2,nut,\n3,bolt 12"\n4,washer\n',
+        b'id,item,,\n1,"pipe\n2,nut\n3,bolt 12"\n4,washer\n',
+        b'id,item\n1,"pipe\n2, nut\n3, bolt 12"\n4, washer\n',
+    ],
+)
+def test_stray_quotes_swallow_no_row_of_an_untidy_table(table, tuning):
+    with pytest.raises(InvalidInput, match="--quoting"):
+        imported(table, tuning, key="id")
+
+
+def test_an_inch_mark_shows_that_a_tsv_files_quotes_are_text(tuning):
+    titles = ['Rail 36"', '"Heroes"', '""', "Nail"]
+    table = "id\ttitle\n" + "".join(f"{n}\t{title}\n" for n, title in enumerate(titles))
+    assert [row["title"] for row in imported(table.encode(), tuning, key="id").values()] == titles
+
+
+def test_an_inch_mark_far_below_a_quoted_cell_is_refused():
+    filler = "".join(f"{n}\t{'x' * 2000}\n" for n in range(1, 1200))
+    with pytest.raises(InvalidInput, match="--quoting"):
+        imported(f'id\ttitle\n0\t"Heroes"\n{filler}last\tRail 36"\n'.encode(), Tuning(import_chunk_lines=100), key="id")
+
+
+def test_a_gzip_file_cut_to_nothing_is_refused(tmp_path):
+    (path := tmp_path / "dump.jsonl.gz").touch()
+    with pytest.raises(InvalidInput, match="cut short"):
+        imported(path)
+
+
+def test_a_dot_between_thousands_is_not_a_decimal_point():
+    with pytest.raises(InvalidInput, match=r"'12\.000'"):
+        imported(b"id;n\na;12.000\n", key="id", types={"n": "int"})
+    rows = imported(b"id;n\na;41.0\nb;0.000\nc;1200.000\n", key="id", types={"n": "int"})
+    assert [row["n"] for row in rows.values()] == [41, 0, 1200]
+
+
+def test_a_stored_number_that_is_out_of_range_rounds_no_other():
+    exact = "0.12345678901234567890123"
+    values = decode_value(f"[{exact},1e-{'9' * 19},{LONG_FRACTION}]".encode())
+    assert list(map(repr, values)) == [exact, "0.0", LONG_FRACTION]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda: parse_json(LONG_FRACTION, "The value"),
+        lambda: encode_value(ExactFloat(LONG_FRACTION), "k"),
+        lambda: imported(f'{{"key":"k","value":{LONG_FRACTION}}}'.encode()),
+    ],
+)
+def test_a_fraction_past_the_limit_is_refused(write):
+    with pytest.raises(InvalidInput, match="4,300 characters"):
+        write()
+
+
+class Pipe(io.FileIO):
+    """One end of a non-blocking pipe, which tells when it would have had to wait."""
+
+    def __init__(self, descriptor, mode):
+        super().__init__(descriptor, mode)
+        os.set_blocking(descriptor, False)
+        self.was_blocked = threading.Event()
+
+    def _noting(self, result):
+        if result is None:
+            self.was_blocked.set()
+        return result
+
+    def read(self, size):
+        return self._noting(super().read(size))
+
+    def write(self, data):
+        return self._noting(super().write(data))
+
+
+def test_non_blocking_pipes_carry_every_record(url, tmp_path):
+    lines, exported = lines_of(numbered(10_000)), []
+    bucketlog.init(url, tmp_path)
+
+    def feed(ours, theirs):
+        with theirs:
+            ours.was_blocked.wait(60)
+            theirs.write(lines)
+
+    def drain(ours, theirs):
+        with theirs:
+            ours.was_blocked.wait(60)
+            exported.extend(theirs)
+
+    with bucketlog.open(tmp_path) as db:
+        reading, writing = os.pipe()
+        with Pipe(reading, "r") as ours:
+            threading.Thread(target=feed, args=[ours, open(writing, "wb")], daemon=True).start()  # noqa: SIM115
+            assert db.import_file(ours).records == 10_000
+        reading, writing = os.pipe()
+        with Pipe(writing, "w") as ours:
+            (thread := threading.Thread(target=drain, args=[ours, open(reading, "rb")])).start()  # noqa: SIM115
+            assert db.export(ours).records == 10_000
+        thread.join()
+        assert len(exported) == 10_000
+
+
+@pytest.mark.parametrize("call", ["import_file", "export"])
+async def test_a_cancelled_call_has_let_go_of_its_file_when_it_raises(call, url, tmp_path):
+    began, may_go_on, uses = threading.Event(), threading.Event(), []
+
+    class Slow(io.BytesIO):
+        def _use(self, method, argument):
+            began.set()
+            may_go_on.wait(60)
+            uses.append("used")
+            return method(argument)
+
+        def read(self, size):
+            return self._use(super().read, size)
+
+        def write(self, data):
+            return self._use(super().write, data)
+
+    await aio.init(url, tmp_path)
+    async with aio.open(tmp_path) as db:
+        await db.put("k", 1)
+        task = asyncio.create_task(getattr(db, call)(Slow(lines_of(numbered(100)))))
+        await asyncio.to_thread(began.wait)
+        task.cancel()
+        for _ in range(100):
+            await asyncio.sleep(0)
+        assert not task.done()
+        may_go_on.set()
+        with suppress(asyncio.CancelledError):
+            await task
+        assert task.cancelled() and uses
