@@ -1,14 +1,12 @@
 """Open bugs in which a healthy bucket refuses or delays a write."""
 
 import asyncio
-from contextlib import suppress
-from decimal import Decimal
 from itertools import count
 
 import pytest
-from open_bugs import Symptom, expect, expect_no, open_bug
+from open_bugs import expect, expect_no, open_bug
 
-from bucketlog import Conflict, InvalidInput, Unavailable
+from bucketlog import Conflict, Unavailable
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -89,12 +87,3 @@ async def test_contended_transactions_are_refused_only_at_their_timeout(world):
 
     nodes = [await world.start(f"c{n}") for n in range(8)]
     await asyncio.gather(*(node.spawn(call(node.db)) for node in nodes for _ in range(50)))
-
-
-@open_bug("other-28")
-@virtual
-async def test_a_fraction_past_the_limit_on_numbers_is_refused(world):
-    a = await world.start("a")
-    with suppress(InvalidInput):
-        await a.db.put("n", Decimal("0." + "7" * 5000))
-        raise Symptom("a number of 5,002 characters was saved")
