@@ -130,13 +130,20 @@ def test_a_thread_that_outlives_its_timeout_is_fenced(db):
 def test_a_thread_that_outlives_its_timeout_is_not_joined_by_its_retry(db):
     events = []
 
+    def is_fenced():
+        try:
+            db.put("k", 1)
+        except bucketlog.LeaseLost:
+            return True
+
     def slow(job):
         events.append(("start", job.attempt))
         if job.attempt == 1:
-            until(lambda: db.jobs.show(job.id).attempts[0].outcome == "timeout")
+            until(is_fenced)
             time.sleep(2)  # long enough for the runner to start the retry, if it would
         events.append(("end", job.attempt))
 
     db.jobs.submit("job")
     db.work({"job": JobDefinition(function=slow, timeout=1, retries=1, backoff=0.01)}, concurrency=2, until_idle=True)
     assert events == [("start", 1), ("end", 1), ("start", 2), ("end", 2)]
+    assert db.jobs.list()[0].attempts[0].outcome == "timeout"

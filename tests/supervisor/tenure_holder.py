@@ -37,7 +37,8 @@ async def main(ttl, script, preparation):
         tenure, stop = Tenure(await acquire(db._checkout, "lock/job", float(ttl), 60)), asyncio.Event()
         obeying = asyncio.create_task(obey(db._checkout, tenure, stop))
         try:
-            print(await run_child(db._checkout, tenure, ["sh", "-c", script], stop=stop, stdout=2), flush=True)
+            exit = await run_child(db._checkout, tenure, ["sh", "-c", script], stop=stop, stdout=2)
+            print(exit.status, flush=True)
         except LeaseLost:
             print("lost", flush=True)
         obeying.cancel()

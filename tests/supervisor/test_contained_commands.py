@@ -38,7 +38,7 @@ def run_job(stage, argv, before=lambda: None, **options):
             lease = await acquire(db._checkout, "lock/job")
             try:
                 before()
-                return await run_child(db._checkout, Tenure(lease), argv, cwd=stage.folder, **options)
+                return (await run_child(db._checkout, Tenure(lease), argv, cwd=stage.folder, **options)).status
             finally:
                 await lease.abandon()
 

@@ -123,6 +123,17 @@ def test_a_first_sigint_drains_and_a_second_signal_stops(shell):
         assert db.leases() == []
 
 
+def test_a_second_hangup_does_not_stop_the_command(shell):
+    script = "trap 'echo hup > got' HUP; echo $$ > pid; until [ -e go ]; do sleep 0.02; done; bucketlog put k 1; exit 7"
+    holder = shell.lock(script, ttl=30)
+    shell.read("pid")
+    holder.send_signal(signal.SIGHUP)
+    assert shell.read("got") == "hup"
+    holder.send_signal(signal.SIGHUP)
+    (shell.folder / "go").touch()
+    assert holder.wait() == 7
+
+
 def test_what_a_command_leaves_running_is_killed_before_the_release(shell):
     assert shell.lock(STUBBORN.removesuffix("wait") + "until [ -e ticks ]; do sleep 0.01; done", ttl=30).wait() == 0
     shell.require_no_ticks_once_taken_over()

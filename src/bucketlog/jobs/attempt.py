@@ -11,7 +11,8 @@ import itertools
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
-from typing import Any, Final, TypeVar
+from functools import cached_property
+from typing import Any, Final, NamedTuple, TypeVar
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -22,13 +23,14 @@ from bucketlog.jobs import keys, ledger, output, submit
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.custody import Custody, OwnJob, RunnerFenced
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.execution import Ending, Executor, split_result
+from bucketlog.jobs.execution import Ending, Executor
 from bucketlog.jobs.holds import HoldsEdit, is_contention, released_by
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.matching import Offer
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
+from bucketlog.jobs.result_file import split_result
 from bucketlog.jobs.states import Move
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.grants import closing
@@ -41,7 +43,7 @@ T = TypeVar("T")
 NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot and its completion, or `Conflict`
 
 FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
-_OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
+_STRAGGLER_LOOK_S: Final = 1.0
 _BRIEF_S: Final = 1.0  # the longest that a busy slot stays in line, and so keeps its next job waiting
 
 
@@ -54,6 +56,12 @@ class Phase(enum.Enum):
     SAVING = enum.auto()  # its code has ended or been given up, and the ledger is being told
     STRAGGLING = enum.auto()  # the ledger is done with it, but its code could not be stopped and keeps the slot
     ENDED = enum.auto()
+
+
+class _Verdict(NamedTuple):
+    outcome: Outcome
+    error: str = ""
+    result: tuple[Request, submit.NewJobs] | None = None
 
 
 class RunnerParts(Struct, frozen=True):
@@ -96,8 +104,7 @@ class LiveAttempt:
         self._ending = Ending(self._transcript)
         self._stop = asyncio.Event()
         self._stopped_as: Outcome | None = None
-        self._is_spared = False  # it uses none of the job's `attempts`
-        self._is_output_shared = False
+        self._is_output_due, self._is_output_shared = job.share_output, False
 
     @property
     def is_unleased(self) -> bool:
@@ -159,10 +166,7 @@ class LiveAttempt:
         self._checkout.changed.notify()
 
     def _interrupt(self, outcome: Outcome) -> None:
-        if (
-            not self._ending.succeeded and self._ending.result is None
-        ):  # a result that only waits for the bucket is kept
-            self._stopped_as = self._stopped_as or outcome
+        self._stopped_as = self._stopped_as or outcome
         self._stop.set()
 
     def _end_fences(self) -> None:
@@ -184,7 +188,12 @@ class LiveAttempt:
         with suppress(Error, TimeoutError):
             try:
                 async with asyncio.timeout(FAREWELL_S):
-                    await (successor._hand_back() if successor else self._close("stopped", "Its runner ended."))
+                    if successor:
+                        await successor._hand_back()
+                    elif self._ending.is_own:
+                        await self._finish(self._verdict)
+                    else:
+                        await self._close("stopped", "Its runner ended.")
             finally:
                 if successor:
                     successor._leave_slot()
@@ -196,9 +205,11 @@ class LiveAttempt:
             self._find_next = None
             await self._unless_stopped(self._hand_back())
             return
+        verdict = self._verdict  # reading a result may add to the output
         await self._keep_output()
+        await self._outlast_straggler()
         try:
-            attempt = await self._unless_stopped(self._finish())
+            attempt = await self._unless_stopped(self._finish(verdict))
         except Unavailable as error:
             attempt = self._custody.claim.attempt("lost", None, error=str(error))
         self._end_fences()
@@ -238,10 +249,14 @@ class LiveAttempt:
             runner.brief_names.add(stored.name)
         return True
 
+    async def _leave_line(self) -> None:
+        self._is_in_line = False
+        await self._checkout.commit(Request(ledger.writes_of({self.slot: None}), message="runner is busy"))
+
     def _note_not_brief(self) -> None:
         async def leave_line() -> None:
             with suppress(Error):  # then others remove the slot, as they would a dead one
-                await self._checkout.commit(Request(ledger.writes_of({self.slot: None}), message="runner is busy"))
+                await self._leave_line()
 
         self._runner.brief_names.discard(self._stored.name)
         if self._is_in_line:
@@ -249,7 +264,7 @@ class LiveAttempt:
         self._is_brief = self._is_in_line = False
 
     async def _keep_leased(self, tenure: Tenure, running: asyncio.Task[None]) -> None:
-        """Returns once the code or its tenure has ended. Only time under a lease counts towards the timeout."""
+        """Returns once the code has ended, or is about to. Only time under a lease counts towards the timeout."""
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, env.now()
@@ -265,15 +280,30 @@ class LiveAttempt:
             self.phase = Phase.SUSPENDED
             if not self._stop.is_set():
                 warn(f"The job {self.id!r} is suspended until this runner has a lease on it again.")
-            stopping = asyncio.create_task(self._stop.wait())
-            try:
-                is_regained = await _race(self._custody.regain(), stopping)
-            finally:
-                stopping.cancel()
-            if not is_regained:
-                tenure.end("its job was stopped" if self._stop.is_set() else "the job is no longer this runner's")
+            if not await _race(self._custody.regain(), until=self._stop):
+                if not self._stop.is_set():  # otherwise the executor ends it, unless it finds that it has ended
+                    tenure.end("the job is no longer this runner's")
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
+
+    async def _outlast_straggler(self) -> None:
+        """Keep the job while code that could not be stopped runs on, if its end would let more such code start."""
+        straggler, custody = self._ending.straggler, self._custody
+        while straggler and not (straggler.done() or self._runner.control.is_stopping) and self._may_be_overlapped():
+            await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
+            if custody.lease.is_lost and not await _race(custody.regain(), straggler, until=self._runner.stopping):
+                break
+        if straggler and straggler.done():
+            self._ending.straggler = None
+
+    def _may_be_overlapped(self) -> bool:
+        with self._checkout.noting_damage():
+            view = self._checkout.view()
+            if (entry := ledger.load(view, self.id)) is None or self._stopped_as == "lost":
+                return False
+            has_retry = entry.stored.count("failed", "timeout") < self._definition.retries
+            return (has_retry and entry.stored.state == "pending") or bool(view.get(keys.permit_key(self.id)))
+        return True
 
     def _tail(self) -> output.Tail:
         return output.Tail(self.id, self._transcript.tail.decode(errors="replace"), _short(self._ending.exception))
@@ -286,39 +316,52 @@ class LiveAttempt:
                 self._runner.reporter.warn(f"Could not keep the output of the job {self.id!r}: {error}.")
 
     async def _share_output(self) -> None:
-        """It is tried before each try at the completion, which never waits for it to succeed."""
-        if self._definition.share_output and self._transcript.tail and not self._is_output_shared:
+        """The completion waits for it through an outage, but not while the bucket takes other writes."""
+        if not (self._is_output_due and self._transcript.tail):
+            return
+        for is_last in False, True:
             try:
                 await self._transcript.finish(self._custody.claim.first_generation, _short(self._ending.exception))
                 self._is_output_shared = True
+                break
             except Unavailable as error:
-                self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared. {error}")
+                await self._leave_line()  # in an outage this fails too, and the completion starts over
+                if is_last:
+                    self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared. {error}")
+        self._is_output_due = False
 
-    async def _finish(self) -> Attempt:
+    @cached_property
+    def _verdict(self) -> _Verdict:
         """Code that was told to stop has no result, even if it exits with 0."""
-        ending, control = self._ending, self._runner.control
-        if self._stopped_as == "timeout":
-            return await self._close("timeout", f"It ran past its timeout of {self._definition.timeout:g} s.")
-        if self._stopped_as:
-            return await self._close(self._stopped_as, ending.error if self._stopped_as == "lost" else "")
+        ending, stopped_as = self._ending, None if self._ending.is_own else self._stopped_as
+        if stopped_as == "timeout":
+            return _Verdict("timeout", f"It ran past its timeout of {self._definition.timeout:g} s.")
+        if stopped_as:
+            return _Verdict(stopped_as, ending.error if stopped_as == "lost" else "")
         if ending.succeeded or ending.result is not None:
             try:
                 fields, failure = split_result(ending.result)
                 jobs = submit.prepare(self._checkout, fields.pop("submit", None) or [])
                 result = build_request(**fields), jobs
-                if failure is None:
-                    return await self._close("done", "", result)
-                return await self._close("failed", self._transcript.secrets.masked(failure), result)
-            except (Conflict, InvalidInput) as refusal:
-                return await self._close("failed", ending.refusal(refusal))
-            except RunnerFenced:
-                return await self._close("stopped", "The job or lease that its runner ran under has ended.")
-        if ending.was_signalled and not control.is_draining:
-            await asyncio.sleep(_OWN_SIGNAL_WAIT_S)
-        if ending.was_signalled and control.is_draining:
-            self._is_spared = self._definition.attempts > 1  # one attempt means that it must never start twice
-            return await self._close("stopped", "It was told to stop along with its runner.")
-        return await self._close("failed", ending.error)
+            except InvalidInput as refusal:
+                return _Verdict("failed", ending.refusal(refusal))
+            except (Exception, SystemExit) as error:  # a result may run the job's own code, as a generator does
+                ending.note_raised(error)
+                return _Verdict("failed", f"Its result was not saved. {ending.error}")
+            if failure is None:
+                return _Verdict("done", "", result)
+            return _Verdict("failed", self._transcript.secrets.masked(failure), result)
+        if ending.was_signalled:
+            return _Verdict("stopped", "It was told to stop along with its runner.")
+        return _Verdict("failed", ending.error)
+
+    async def _finish(self, verdict: _Verdict) -> Attempt:
+        try:
+            return await self._close(*verdict)
+        except (Conflict, InvalidInput) as refusal:
+            return await self._close("failed", self._ending.refusal(refusal))
+        except RunnerFenced:
+            return await self._close("stopped", "The job or lease that its runner ran under has ended.")
 
     async def _close(
         self, outcome: Outcome, error: str, result: tuple[Request, submit.NewJobs] | None = None
@@ -356,7 +399,8 @@ class LiveAttempt:
     def _after(self, stored: JobRecord, attempt: Attempt, now: float) -> JobRecord:
         definition, kept_from = self._definition, self._checkout.client.clock.latest()
         if attempt.outcome in ("lost", "stopped", "cancelled"):
-            stored = replace(stored, spared=stored.spared + self._is_spared)
+            is_spared = self._ending.was_signalled and definition.attempts > 1  # one means that it never starts twice
+            stored = replace(stored, spared=stored.spared + (is_spared and attempt.outcome == "stopped"))
             return stored.abandoned(attempt, self._custody.claim, kept_from, Move.GIVE_UP)
         stored = stored.with_attempt(attempt)
         if attempt.outcome == "done":
@@ -424,15 +468,20 @@ class LiveAttempt:
         self._runner.reporter.tell(WorkEvent(kind, self.id, self._stored.name, generation, exit_status, error))
 
 
-async def _race(work: Coroutine[Any, Any, T], rival: asyncio.Task[Any], timeout_s: float = math.inf) -> T | None:
-    """The result of `work`, or None if it was given up because the rival ended or the time passed."""
-    task = asyncio.create_task(work)
+async def _race(
+    work: Coroutine[Any, Any, T],
+    *rivals: asyncio.Task[Any],
+    until: asyncio.Event | None = None,
+    timeout_s: float = math.inf,
+) -> T | None:
+    """The result of `work`, or None if it was given up because a rival ended, the event was set or the time passed."""
+    task, waits = asyncio.create_task(work), [asyncio.create_task(until.wait())] if until else []
     try:
         timeout = None if timeout_s == math.inf else max(timeout_s, 0.001)
-        await asyncio.wait([task, rival], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([task, *rivals, *waits], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
         return task.result() if task.done() else None
     finally:
-        await stop(task)
+        await stop(task, *waits)
 
 
 def _short(text: str) -> str:

@@ -5,7 +5,7 @@ Any runner may do any of them, since each commit has preconditions. They take tu
 
 import math
 from collections.abc import Callable, Coroutine, Iterator, Mapping
-from itertools import islice
+from itertools import accumulate, islice
 from typing import Any, Final
 
 from msgspec import Struct
@@ -16,7 +16,7 @@ from bucketlog.checkout import Checkout, LocalView
 from bucketlog.jobs import keys, ledger, output
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.holds import HoldsEdit, ties_of
+from bucketlog.jobs.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
 from bucketlog.jobs.ledger import Capabilities
 from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
@@ -80,7 +80,8 @@ class Chores:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.client.clock.latest()
         entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
         if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
-            await self._checkout.commit(ledger.joined(*requests))
+            fitting = sum(size <= MOST_FURTHER_BYTES for size in accumulate(each.writes.size() for each in requests))
+            await self._checkout.commit(ledger.joined(*requests[: max(fitting, 1)]))
 
     async def undo_holds(self) -> None:
         """Those that no completion undid: a takeover or a rewind ended the job, or two commits crossed."""

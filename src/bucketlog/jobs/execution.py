@@ -1,59 +1,62 @@
 """Runs a job's code once under its tenure: a command or named function in a child, or a callable in this process."""
 
 import asyncio
-import contextvars
 import inspect
 import os
 import signal
 import subprocess
 import sys
-import tempfile
-import threading
 import traceback
 import types
-from collections.abc import Awaitable, Callable, Generator
-from concurrent.futures import Future
-from contextlib import ExitStack, suppress
-from functools import partial
-from itertools import chain
-from pathlib import Path
-from typing import Any, Final, TypeVar
+from collections.abc import Awaitable, Generator
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, Any, Final, TypeVar
 
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
-from bucketlog.environment import write_all
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.job_clock import on_clock
-from bucketlog.jobs.definitions import JobDefinition, JobFunction, read_text
-from bucketlog.jobs.model import RunningJob
+from bucketlog.jobs.definitions import JobDefinition, JobFunction
+from bucketlog.jobs.model import RunningJob, WorkControl
+from bucketlog.jobs.relay import Echo, Relay
+from bucketlog.jobs.result_file import ResultFile, split_result
+from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.fences import entered_fences, fenced_by
 from bucketlog.leases.holder import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
-from bucketlog.protocol.documents import MAX_COMMIT_BYTES, encode_value, parse_json, require_transaction
+from bucketlog.protocol.documents import encode_value
+
+if TYPE_CHECKING:
+    from bucketlog.supervisor.watchdog.messages import Exit
 
 T = TypeVar("T")
 
-_LAST_OUTPUT_WAIT_S: Final = 1.0  # a process that left the job's group may hold the pipe open
 _CANCEL_GRACE_S: Final = 5.0
-_STOPPED_STATUSES: Final = [128 + number for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
+_STOPPING_SIGNALS: Final = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
 _CANCEL_WAIT_S: Final = 1.0
 _FROZEN_LOOK_S: Final = 0.1
-_SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
 
 
 class Ending(Struct):
     """Filled in as the code runs, so that an attempt that is cut short keeps its output."""
 
     transcript: Transcript
+    is_own: bool = False  # the code ended before it was told to, however late the runner saw that
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
-    was_signalled: bool = False  # it failed after a signal to stop, which may have come from outside
+    was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
+
+    def note_raised(self, error: BaseException) -> None:
+        self.error = f"It raised {type(error).__name__}."
+        self.exception = self.transcript.secrets.masked(traceback.format_exception_only(error)[-1].strip())
+        self.transcript.write("".join(traceback.format_exception(error)).encode(errors="replace"))
 
     def refusal(self, error: Exception) -> str:
         """Why its result was not saved, fit for the log."""
@@ -63,9 +66,11 @@ class Ending(Struct):
 class Executor:
     """Runs the code of one runner's jobs."""
 
-    def __init__(self, checkout: Checkout, async_in_threads: bool) -> None:
+    def __init__(self, checkout: Checkout, control: WorkControl, async_in_threads: bool) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
+        self._control = control
+        self.echo = Echo()
         self._async_in_threads = async_in_threads
         self._bystander: subprocess.Popen[bytes] | None = None
 
@@ -79,29 +84,47 @@ class Executor:
         if callable(definition.function):
             await self._call(definition.function, job, tenure, stop, ending)
             return
+        result_file = ResultFile(self._checkout, job.generation)
+        unstarted = result_file.folder / "unstarted"
         with ExitStack() as cleanup:
+            cleanup.callback(result_file.remove)
             try:
-                temporary = tempfile.TemporaryDirectory(prefix="bucketlog-job-", ignore_cleanup_errors=True)
-                folder = Path(cleanup.enter_context(temporary))
-                unstarted = folder / "unstarted"
+                result_file.prepare(job.id)
                 if definition.function:
                     unstarted.touch()
                 bystander = self._living_bystander()
-                pipe = os.pipe()
+                relay = Relay(ending.transcript, self.echo)
             except OSError as error:
                 raise CannotStart(f"Could not prepare its process: {error}.") from error
             child = [sys.executable, "-Pum", "bucketlog.jobs.function_child", definition.function, str(unstarted)]
-            await self._spawn(definition.command or child, job, tenure, stop, ending, pipe, folder / "result.json")
-            if not ending.succeeded:
-                ending.was_signalled = ending.exit_status in _STOPPED_STATUSES or bystander.poll() is not None
-            if definition.function and unstarted.exists() and not (stop.is_set() or ending.was_signalled):
+            exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file)
+            ending.exit_status = exit.status
+            if exit.was_told_to_end:
+                return
+            await _take_result(result_file, ending)
+            ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
+            if definition.function and unstarted.exists() and not ending.was_signalled:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
                 raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
+            ending.is_own = True
 
     def close(self) -> None:
         if self._bystander:
             with self._bystander:
                 self._bystander.kill()
+
+    async def _was_signalled_too(self, exit: "Exit", bystander: "subprocess.Popen[bytes]") -> bool:
+        """A status such as 143 proves nothing, since any program may give it."""
+        control = self._control
+
+        def is_proven() -> bool:
+            is_service_ending = control.is_draining and bystander.poll() is not None
+            return is_service_ending or (control.was_signalled and exit.signal in _STOPPING_SIGNALS)
+
+        is_suspect = control.is_draining or bystander.poll() is not None or exit.status - 128 in _STOPPING_SIGNALS
+        if is_suspect and not is_proven():
+            await asyncio.sleep(_OWN_SIGNAL_WAIT_S)
+        return is_proven()
 
     def _living_bystander(self) -> "subprocess.Popen[bytes]":
         """An idle process. Only a signal to all of a service's processes ends it, and a job may handle that one."""
@@ -133,16 +156,14 @@ class Executor:
                         result = function(job)
                     else:
                         is_in_thread = True
-                        result = await _in_thread(lambda: self._call_plainly(function, job))
+                        result = await in_thread(lambda: self._call_plainly(function, job))
                         is_in_thread = False
                         if tenure.has_ended:
                             return
                     ending.result = await only_under_lease(result, tenure) if inspect.isawaitable(result) else result
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
-                ending.error = f"It raised {type(error).__name__}."
-                ending.exception = ending.transcript.secrets.masked(traceback.format_exception_only(error)[-1].strip())
-                ending.transcript.write(traceback.format_exc().encode(errors="replace"))
+                ending.note_raised(error)
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -152,7 +173,10 @@ class Executor:
         interruptions = [asyncio.create_task(work) for work in (stop.wait(), until_ended())]
         try:
             await asyncio.wait([calling, *interruptions], return_when=asyncio.FIRST_COMPLETED)
+            ending.is_own = calling.done() and not tenure.has_ended
         finally:
+            if not calling.done() and tenure.is_suspended:  # a frozen task wakes only to this
+                tenure.end("its job was stopped")
             for task in interruptions:
                 task.cancel()
             ending.straggler = calling
@@ -173,10 +197,9 @@ class Executor:
         job: RunningJob,
         tenure: Tenure,
         stop: asyncio.Event,
-        ending: Ending,
-        pipe: tuple[int, int],
-        result_file: Path,
-    ) -> None:
+        relay: Relay,
+        result_file: ResultFile,
+    ) -> "Exit":
         from bucketlog.supervisor.children import run_child
 
         env = {
@@ -184,96 +207,35 @@ class Executor:
             "BUCKETLOG_JOB_NAME": job.name,
             "BUCKETLOG_JOB_ARGS": encode_value(job.args, "args").decode(),
             "BUCKETLOG_JOB_ATTEMPT": str(job.attempt),
-            "BUCKETLOG_RESULT": str(result_file),
+            "BUCKETLOG_RESULT": str(result_file.path),
         }
-        reading, writing = pipe
-        relay = _relay_output(reading, ending.transcript)
         workspace = self._checkout.folder.parent
         env[WORKSPACE_VARIABLE] = str(workspace)
         if os.environ.get("BUCKETLOG_DIR"):  # the runner may have been told of another checkout
             env["BUCKETLOG_DIR"] = str(workspace)
         try:
-            ending.exit_status = await run_child(
-                self._checkout, tenure, argv, env=env, cwd=workspace, stdout=writing, stderr=writing, stop=stop
+            return await run_child(
+                self._checkout,
+                tenure,
+                argv,
+                env=env,
+                cwd=workspace,
+                stdout=relay.writing,
+                stderr=relay.writing,
+                stop=stop,
             )
         finally:
-            os.close(writing)
-            await asyncio.wait([relay], timeout=_LAST_OUTPUT_WAIT_S)
-        ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
-        try:
-            read = partial(_read_result, result_file)
-            result = await self._checkout.env.offload(read) if _is_large(result_file) else read()
-            if not ending.exit_status or split_result(result)[1] is not None:
-                ending.result, ending.succeeded = result, not ending.exit_status
-        except InvalidInput as error:
-            ending.error = f"{ending.error} {ending.refusal(error)}".lstrip()
+            await relay.finish()
 
 
-def split_result(result: Any) -> tuple[dict[str, Any], str | None]:
-    """The fields of its `txn` document, and its `fail`, which says why the attempt has failed all the same."""
-    if not isinstance(result, dict):
-        return require_transaction({} if result is None else result), None
-    if not isinstance(failure := result.get("fail"), str | None):
-        raise InvalidInput('`fail` must be text that says why, such as "3 tests failed".')
-    return require_transaction({name: value for name, value in result.items() if name != "fail"}), failure
-
-
-def _is_large(path: Path) -> bool:
-    with suppress(OSError):
-        return path.stat().st_size > _SMALL_RESULT_BYTES
-    return False
-
-
-def _read_result(path: Path) -> Any:
-    if not path.exists():
-        return None
-    if not path.is_file():
-        raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
-    text = read_text(path, 2 * MAX_COMMIT_BYTES)
-    if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
-        raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
-    return parse_json(text, "BUCKETLOG_RESULT", may_quote=False)
-
-
-def _relay_output(pipe: int, transcript: Transcript) -> asyncio.Future[None]:
-    """Any output goes through a thread, so that a slow reader of our standard error holds up only the job."""
-    loop, source = asyncio.get_running_loop(), open(pipe, "rb", buffering=0)  # noqa: SIM115
-    read, ended = partial(source.read, 1 << 16), loop.create_future()
-
-    def relay(first: bytes) -> None:
-        with source:
-            for chunk in chain([first], iter(read, b""), [b""]):
-                masked = transcript.write(chunk, is_last=not chunk)
-                with suppress(OSError):
-                    write_all(2, masked)
-
-    def on_readable() -> None:
-        loop.remove_reader(pipe)
-        if first := read():
-            _in_thread(partial(relay, first)).add_done_callback(lambda _: ended.set_result(None))
-        else:
-            source.close()
-            ended.set_result(None)
-
-    loop.add_reader(pipe, on_readable)
-    return ended
-
-
-def _in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
-    """A thread of its own: jobs may run for hours, and would starve the pool that the checkout needs."""
-    future: Future[T] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            future.set_result(work())
-        except (StopIteration, SystemExit, KeyboardInterrupt) as error:  # these would end or confuse the event loop
-            future.set_exception(RuntimeError(f"the function raised {error!r}"))
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=contextvars.copy_context().run, args=[run], name="bucketlog job", daemon=True).start()
-    return asyncio.wrap_future(future)
+async def _take_result(result_file: ResultFile, ending: Ending) -> None:
+    ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
+    try:
+        result = await result_file.read()
+        if not ending.exit_status or split_result(result)[1] is not None:
+            ending.result, ending.succeeded = result, not ending.exit_status
+    except InvalidInput as error:
+        ending.error = f"{ending.error} {ending.refusal(error)}".lstrip()
 
 
 @types.coroutine

@@ -5,7 +5,9 @@ import inspect
 import os
 import pkgutil
 import sys
+import traceback
 from pathlib import Path
+from typing import Any
 
 from bucketlog.jobs.model import RunningJob
 from bucketlog.protocol.json_text import decode_value, encode_input
@@ -21,15 +23,28 @@ def main() -> None:
     )
     result_file = Path(os.environ["BUCKETLOG_RESULT"])
     sys.path.insert(0, os.getcwd())  # only now, so that the workspace's modules cannot shadow those above
-    function = pkgutil.resolve_name(sys.argv[1])
+    function = _load(sys.argv[1], Path(sys.argv[2]))
     if not callable(function):
         sys.exit(f"{sys.argv[1]} is not a function")
-    os.unlink(sys.argv[2])  # while this file exists, the runner knows that the job has not started
     result = function(job)
     if inspect.iscoroutine(result):
         result = asyncio.run(result)
     if result is not None:
         result_file.write_bytes(encode_input(result))
+
+
+def _load(reference: str, unstarted: Path) -> Any:
+    """While that file exists, the runner knows that the job has not started. A script does its work on import."""
+    unstarted.unlink()
+    try:
+        return pkgutil.resolve_name(reference)
+    except SystemExit:
+        sys.exit(f"The module of {reference} exited as it was imported. Put that under `if __name__ == '__main__':`.")
+    except (ImportError, SyntaxError) as error:
+        module, frames = reference.partition(":")[0], traceback.walk_tb(error.__traceback__)
+        if all(frame.f_code.co_name == "<module>" for frame, _ in frames if frame.f_globals.get("__name__") == module):
+            unstarted.touch()
+        raise
 
 
 if __name__ == "__main__":

@@ -31,6 +31,7 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, State, prefix_end, show_key
 
 _MOST_FURTHER_CHANGES: Final = 6000  # in one commit; the chore does the rest
+MOST_FURTHER_BYTES: Final = 8 << 20  # of jobs' records, likewise
 
 
 class Limit(Struct, frozen=True, omit_defaults=True):
@@ -46,7 +47,8 @@ class Limit(Struct, frozen=True, omit_defaults=True):
             return f"{job.name}\x01"
         args = decode_value(job.args)
         group = args.get(self.by) if isinstance(args, dict) else None
-        return f"{job.name}\x01{xxh3_128_hexdigest(msgspec.json.encode(group, order='sorted'))}"
+        spelled = msgspec.json.encode(group, order="sorted", enc_hook=float)  # for an `ExactFloat`
+        return f"{job.name}\x01{xxh3_128_hexdigest(spelled)}"
 
 
 class HoldsEdit:
@@ -65,6 +67,8 @@ class HoldsEdit:
         self._at_most: dict[bytes, int] = {}
         self._limits: dict[str, Limit | None] = {}
         self._changed_jobs: deque[str] = deque()
+        self._stored_bytes = 0
+        self._most_changes: float = math.inf
         self._joined: dict[str, list[bytes]] = {}  # by gate that may have room: the places that this commit adds
 
     def assume(self, id: str, transition: Request, may_have_ties: bool = True) -> None:
@@ -72,6 +76,11 @@ class HoldsEdit:
         self._assumed.update(zip(transition.writes.keys, transition.writes.values, strict=True))
         if may_have_ties:
             self.follow_up(id)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether work that can wait should be left to another commit."""
+        return len(self._changes) >= self._most_changes or self._stored_bytes >= MOST_FURTHER_BYTES
 
     def find(self, id: str) -> JobRecord | None:
         return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
@@ -95,13 +104,14 @@ class HoldsEdit:
         for key in keys.running_key(id), keys.waiting_key(job.lane, id):
             self._delete(key)
         if self._peek(keys.unmet_key(id)):  # only its ties know what it waits for, if 0.1.0 cancelled it
-            self._changes[keys.job_key(id)] = ledger.encode(job)
+            self._store(id, job)
         else:
             self._release(id, replace(job, due_at=None))
 
     def remove(self, id: str, job: JobRecord) -> None:
         """Of a job that has ended. Those that wait for it hear of that first."""
-        self._undo_ties(id, len(self._changes) + _MOST_FURTHER_CHANGES)
+        self._allow_further_work()
+        self._undo_ties(id)
         if any(map(self._peek, ties_of(self._view, id))):
             raise Conflict(f"Runners are still releasing the jobs that waited for {id!r}. Try again once they have.")
         self.drop_holds(id, job)
@@ -124,17 +134,24 @@ class HoldsEdit:
 
     def end_delay(self, key: bytes) -> None:
         id = keys.waiting_id(key)
-        if self._delete(key) and (job := self._held_job(id)) and key == keys.delay_key(job.due_at or 0, id):
+        if (
+            not self.is_full
+            and self._delete(key)
+            and (job := self._held_job(id))
+            and key == keys.delay_key(job.due_at or 0, id)
+        ):
             self._release(id, replace(job, due_at=None))
 
     def redate_delay(self, key: bytes, due_at: float, left_s: float) -> None:
         """Of the job that waits under that key, for a runner or for its line, if it is still due then."""
+        if self.is_full:
+            return
         if (job := self.find(id := keys.waiting_id(key))) and job.due_at == due_at and self._delete(key):
             self._release(id, job.delayed(self._now, left_s) if left_s > 0 else replace(job, due_at=None))
 
     def recall(self, id: str) -> None:
         """Take a job that waits for a runner through the gates again, since one has shut behind it."""
-        if (job := self.find(id)) and self._delete(keys.waiting_key(job.lane, id)):
+        if not self.is_full and (job := self.find(id)) and self._delete(keys.waiting_key(job.lane, id)):
             self._release(id, job)
 
     def count_running(self, name: str) -> bool:
@@ -164,11 +181,11 @@ class HoldsEdit:
 
     def request(self, *, admits: bool = True) -> Request:
         """With all that follows from the changes. Unless it `admits`, any room under a limit is left to the chore."""
-        most_changes = len(self._changes) + _MOST_FURTHER_CHANGES
-        while self._changed_jobs and len(self._changes) < most_changes:
-            self._undo_ties(self._changed_jobs.popleft(), most_changes)
+        self._allow_further_work()
+        while self._changed_jobs and not self.is_full:
+            self._undo_ties(self._changed_jobs.popleft())
         while admits and self._joined:
-            self._admit(gate := next(iter(self._joined)), self._joined.pop(gate), most_changes)
+            self._admit(gate := next(iter(self._joined)), self._joined.pop(gate))
         changes = {key: value for key, value in self._changes.items() if value or self._view.get(key)}
         adds, at_least, at_most = (
             [(key, ledger.encode(number)) for key, number in numbers.items() if number]
@@ -177,10 +194,17 @@ class HoldsEdit:
         expect = list(self._expect.items())
         return Request(ledger.writes_of(changes), expect, adds=adds, at_least=at_least, at_most=at_most)
 
+    def _allow_further_work(self) -> None:
+        self._most_changes, self._stored_bytes = len(self._changes) + _MOST_FURTHER_CHANGES, 0
+
+    def _store(self, id: str, job: JobRecord) -> None:
+        self._changes[keys.job_key(id)] = record = ledger.encode(job)
+        self._stored_bytes += len(record)
+
     def _move_on(self, id: str, job: JobRecord, sequence: int) -> None:
         """Store a pending job, which is at no gate, at the first one that is shut."""
         awaited, reason = self._awaited(job)
-        self._changes[keys.job_key(id)] = ledger.encode(job)
+        self._store(id, job)
         if reason:
             self._skip(id, job, reason)
         elif awaited:
@@ -228,16 +252,16 @@ class HoldsEdit:
 
     def _rely_on(self, id: str, job: JobRecord) -> None:
         if MOVES[job.stage()][Move.RELY] is not job.stage():
-            self._changes[keys.job_key(id)] = ledger.encode(job.moved(Move.RELY, self._now))
+            self._store(id, job.moved(Move.RELY, self._now))
 
-    def _undo_ties(self, id: str, most_changes: int) -> None:
+    def _undo_ties(self, id: str) -> None:
         ties = list(islice(ties_of(self._view, id), _MOST_FURTHER_CHANGES))
         if not ties or ((job := self.find(id)) and not self._has_ended(id, job)):
             return
         if job:
             self._rely_on(id, job)
         for key in ties:
-            if len(self._changes) >= most_changes:
+            if self.is_full:
                 return
             if key == keys.permit_key(id):
                 self._return_permit(id)
@@ -266,7 +290,7 @@ class HoldsEdit:
     def _skip(self, id: str, job: JobRecord, reason: str) -> None:
         self.drop_holds(id, job)
         self._set_unmet(id, 0)
-        self._changes[keys.job_key(id)] = ledger.encode(replace(job.moved(Move.SKIP, self._now), reason=reason))
+        self._store(id, replace(job.moved(Move.SKIP, self._now), reason=reason))
         self._changed_jobs.append(id)
 
     # Limits
@@ -280,11 +304,11 @@ class HoldsEdit:
             return False
         return keys.permit_key(id) in self._changes or self._stored_count(keys.permits_key(gate)) <= limit.most
 
-    def _admit(self, gate: str, joined: list[bytes], most_changes: int) -> None:
+    def _admit(self, gate: str, joined: list[bytes]) -> None:
         limit, start, count_key = self._limit(keys.name_of(gate)), keys.line_of(gate), keys.permits_key(gate)
         most = limit.most if limit else math.inf
         for key in merge(sorted(joined), (key for key, _, _ in self._view.scan(start, prefix_end(start)))):
-            if self._count(count_key) >= most or len(self._changes) >= most_changes:
+            if self._count(count_key) >= most or self.is_full:
                 return
             id = keys.waiting_id(key)
             if self._delete(key) and (job := self._held_job(id)) and not self._get(keys.unmet_key(id)):

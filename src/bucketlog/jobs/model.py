@@ -168,6 +168,7 @@ class WorkControl:
     def __init__(self) -> None:
         self.is_draining = False
         self.is_stopping = False
+        self.was_signalled = False
         self.listeners: list[Callable[[], object]] = []
 
     def drain(self) -> None:
@@ -182,8 +183,9 @@ class WorkControl:
         self.drain()
 
     def signal(self) -> None:
-        """The first call drains, and the second stops."""
-        if self.is_draining:
+        """The first call drains, and the second stops. A drain that was asked for in another way does not count."""
+        if self.was_signalled:
             self.stop()
         else:
+            self.was_signalled = True
             self.drain()

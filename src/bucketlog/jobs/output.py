@@ -20,6 +20,7 @@ from bucketlog.history.outputs import END, check_end, read_output
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
+from bucketlog.jobs.result_file import ResultFile, result_files
 from bucketlog.local.disk import disk_errors, entries, replace_file
 from bucketlog.protocol.names import OUTPUTS, SHARED_OUTPUT
 from bucketlog.protocol.records import prefix_end
@@ -118,6 +119,9 @@ def _delete_local_of_pruned(checkout: Checkout) -> None:
         tail = _read_local(path)
         if path.name.isdecimal() and _is_pruned(view, tail.id if tail else None, int(path.name)):
             path.unlink(missing_ok=True)
+    for id, generation in result_files(checkout):
+        if _is_pruned(view, id, generation):
+            ResultFile(checkout, generation).remove()
 
 
 def _is_pruned(view: LocalView, id: str | None, generation: int) -> bool:

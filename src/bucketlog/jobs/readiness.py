@@ -151,11 +151,10 @@ def require_function(reference: str, workspace: Path) -> None:
 def _require_for_child(checkout: Checkout, command: Sequence[str] | None) -> None:
     try:
         leases_folder(checkout).mkdir(exist_ok=True)
-        for folder in leases_folder(checkout), tempfile.gettempdir():
-            with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
-                file.write(b"room")
+        with tempfile.TemporaryFile(dir=leases_folder(checkout), buffering=0) as file:
+            file.write(b"room")
     except OSError as error:
-        raise CannotStart(f"It needs to write in {checkout.folder} and in the temporary folder: {error}.") from error
+        raise CannotStart(f"It needs to write in {checkout.folder}: {error}.") from error
     if command:
         _require_command(command, checkout.folder.parent)
 

@@ -1,4 +1,4 @@
-"""Tells a runner's caller what happens, in order. A slow listener or an unread log holds up nothing but the telling."""
+"""Tells a runner's caller what happens, in order. A slow or failing listener harms nothing but the telling."""
 
 import asyncio
 import logging
@@ -24,7 +24,6 @@ class Reporter:
         self._untold: deque[Callable[[], object]] = deque()
         self._telling: asyncio.Task[None] | None = None
         self.report = WorkReport()
-        self.failure: Exception | None = None  # of the listener
 
     def tell(self, event: WorkEvent) -> None:
         if event.kind != "started":
@@ -34,9 +33,9 @@ class Reporter:
             if logger.isEnabledFor(logging.INFO):
                 self._queue(partial(logger.info, "job %s: %s %s", event.id, event.kind, event.error))
         elif self._calls_on_loop:
-            self._on_event(event)
+            self._hear(self._on_event, event)
         else:
-            self._queue(partial(self._on_event, event))
+            self._queue(partial(self._hear, self._on_event, event))
 
     def warn(self, message: str) -> None:
         self._queue(partial(logger.warning, "%s", message))
@@ -45,9 +44,13 @@ class Reporter:
         """Returns once everything is told."""
         if self._telling:
             await asyncio.wait([self._telling])
-        if self.failure:
-            raise self.failure
         return self.report
+
+    def _hear(self, on_event: Listener, event: WorkEvent) -> None:
+        try:
+            on_event(event)
+        except (Exception, SystemExit):
+            logger.exception("`on_event` failed at the job %r (%s). The runner goes on.", event.id, event.kind)
 
     def _queue(self, telling: Callable[[], object]) -> None:
         self._untold.append(telling)
@@ -56,8 +59,4 @@ class Reporter:
 
     async def _tell_all(self) -> None:
         while self._untold:
-            try:
-                await self._checkout.env.offload(self._untold.popleft())
-            except Exception as error:
-                self.failure = self.failure or error
-                self._checkout.changed.notify()
+            await self._checkout.env.offload(self._untold.popleft())

@@ -11,7 +11,17 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import Retry
 from bucketlog.bucket.timekeeping import STAMP_KEPT_S
 from bucketlog.checkout import CLOSED, Checkout, Interest, LocalView, turnaround_s
-from bucketlog.errors import Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import (
+    Conflict,
+    Corrupt,
+    DiskError,
+    Diverged,
+    Error,
+    InvalidInput,
+    JoinRefused,
+    NotLive,
+    NotRestored,
+)
 from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call, routes, steering
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
@@ -25,7 +35,7 @@ from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkRepo
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
-from bucketlog.leases.sweeper import Sweeper
+from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
 from bucketlog.tasks import stop
@@ -39,6 +49,7 @@ _MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
+_LASTING_TROUBLES: Final = NotLive, Diverged, NotRestored, JoinRefused  # only a person can mend these
 _MOST_JOBS: Final = 1_000_000_000
 MAX_CONCURRENCY: Final = 1000
 
@@ -66,9 +77,9 @@ async def work(
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
-    executor, reporter = Executor(checkout, async_in_threads), Reporter(checkout, on_event, not async_in_threads)
+    reporter = Reporter(checkout, on_event, not async_in_threads)
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
-    board = Board(readiness.capabilities, definitions)
+    executor, board = Executor(checkout, control, async_in_threads), Board(readiness.capabilities, definitions)
     parts = RunnerParts(checkout, name, definitions, require_ttl(ttl), control, executor, reporter, readiness, board)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
@@ -81,7 +92,7 @@ async def work(
         reporter.warn(warning)
     checkout.follow()
     runner = Runner(parts, concurrency, max_jobs or math.inf)
-    sweeping = checkout.in_background(Sweeper(checkout, on_expiry, runner.sees_running_jobs).run())
+    sweeping = checkout.in_background(runner.keep_sweeping(on_expiry))
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
     running = checkout.in_background(runner.run(until_idle))
     try:
@@ -92,6 +103,7 @@ async def work(
     finally:
         await stop(running, sweeping, deleting)
         executor.close()
+    await executor.echo.flush()
     return await reporter.finish()
 
 
@@ -117,7 +129,14 @@ class Runner:
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
         self._answered = self._checkout.position.commit  # roll calls up to here
 
-    def sees_running_jobs(self) -> bool:
+    async def keep_sweeping(self, on_expiry: ExpiryHook) -> None:
+        while True:
+            try:
+                await Sweeper(self._checkout, on_expiry, self._sees_running_jobs).run()
+            except Exception as error:
+                await self._back_off(error)
+
+    def _sees_running_jobs(self) -> bool:
         return len(self._board.running) > len(self._board.orphans)
 
     async def run(self, until_idle: bool) -> None:
@@ -147,8 +166,8 @@ class Runner:
 
     def _step(self, until_idle: bool) -> float | None:
         """Start whatever is due. Returns when to look again, or None to end."""
-        if failure := self._failure or self._reporter.failure:
-            raise failure
+        if self._failure:
+            raise self._failure
         if (error := self._checkout.health.error) and not isinstance(error, DiskError | Corrupt):
             raise error
         if self._control.is_stopping:
@@ -418,11 +437,14 @@ class Runner:
             await work(*arguments)
         except Conflict as conflict:
             await Retry(self._env).pause(first_s=4.0 if isinstance(conflict, Recovering) else 0.1)
-        except (Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError) as error:
-            self._reporter.warn(str(error))
-            await Retry(self._env).pause(first_s=2.0)
-        except Exception as error:
+        except _LASTING_TROUBLES as error:
             self._failure = error
+        except Exception as error:
+            await self._back_off(error)
         finally:
             del self._tasks[purpose]
             self._checkout.changed.notify()
+
+    async def _back_off(self, error: Exception) -> None:
+        self._reporter.warn(str(error) if isinstance(error, Error) else f"A task of this runner failed: {error!r}.")
+        await Retry(self._env).pause(first_s=2.0)

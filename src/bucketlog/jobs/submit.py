@@ -212,7 +212,16 @@ def _dependencies(after: Any) -> list[str]:
     return list(dict.fromkeys(ids))
 
 
+def _is_same_value(one: Any, other: Any) -> bool:
+    """As JSON. To Python, `true` equals 1."""
+    if isinstance(one, dict) and isinstance(other, dict):
+        return one.keys() == other.keys() and all(_is_same_value(one[name], other[name]) for name in one)
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(_is_same_value, one, other))
+    return isinstance(one, bool) == isinstance(other, bool) and bool(one == other)
+
+
 def _is_same(one: JobRecord, other: JobRecord) -> bool:
-    is_same_args = one.args == other.args or decode_value(one.args) == decode_value(other.args)
+    is_same_args = one.args == other.args or _is_same_value(decode_value(one.args), decode_value(other.args))
     is_same_wait = set(one.after) == set(other.after) and (one.when == other.when or not one.after)
     return one.name == other.name and is_same_args and is_same_wait

@@ -26,7 +26,7 @@ from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note,
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
 from bucketlog.supervisor.strays import abandoned_commands, create_marker, kill_strays
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
-from bucketlog.supervisor.watchdog.messages import Order, Times
+from bucketlog.supervisor.watchdog.messages import Exit, Order, Times
 from bucketlog.tasks import Signal, to_the_end
 
 _UNWATCHED = "the watchdog of its command was killed"
@@ -52,8 +52,8 @@ async def run_child(
     stop: asyncio.Event | None = None,
     pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
-) -> int:
-    """The command's exit status, once all of its processes are dead. It does not release the lease.
+) -> Exit:
+    """How the command ended, once all of its processes are dead. It does not release the lease.
 
     Under a `Lease`, raises `LeaseLost`, whatever the status, if the lease ended or came so near to its deadline that
     the command was told to stop. Under a `Tenure` the command is frozen while that is suspended, and if it ends the
@@ -111,7 +111,7 @@ class _Supervisor:
             command.on_pause = self._terminal.on_pause
         self._relay.start()
 
-    async def wait(self, stop: asyncio.Event, pass_on: asyncio.Future[int] | None) -> int:
+    async def wait(self, stop: asyncio.Event, pass_on: asyncio.Future[int] | None) -> Exit:
         command, holding = self._command, self._holding
         if pass_on:
             pass_on.add_done_callback(lambda done: command.order(Order.SIGNAL, done.result()))
@@ -126,13 +126,13 @@ class _Supervisor:
         self._relay.stop()
         try:
             self._relay.check()
-            if (status := command.status()) is None:
+            if (exit := command.exit()) is None:
                 raise lease_lost(_latest_lease(holding).name, _UNWATCHED)
         except LeaseLost:
             if isinstance(holding, Tenure):
                 holding.end("an enclosing lease has ended" if command.is_accounted_for else _UNWATCHED)
             raise
-        return status
+        return exit
 
     async def close(self) -> None:
         command = self._command

@@ -18,7 +18,16 @@ from bucketlog.environment import UPTIME_CLOCK, inherited_files
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.leases.notes import marker_of
 from bucketlog.supervisor.strays import mark_of
-from bucketlog.supervisor.watchdog.messages import BACKGROUND, FOREGROUND, Launch, Order, Report, encode, take_messages
+from bucketlog.supervisor.watchdog.messages import (
+    BACKGROUND,
+    FOREGROUND,
+    Exit,
+    Launch,
+    Order,
+    Report,
+    encode,
+    take_messages,
+)
 from bucketlog.supervisor.watchdog.sentinel import MARKS_VARIABLE
 
 Stream = int | IO[Any] | None
@@ -102,7 +111,7 @@ class SupervisedCommand:
         self._socket: socket.socket | None = None
         self._listening: asyncio.Task[None] | None = None
         self._keeper: int | None = None
-        self._status: int | None = None
+        self._exit: Exit | None = None
         self._failure: CannotStart | None = None
         self.on_pause: Callable[[int], None] = lambda _: None
         self.group: int | None = None
@@ -152,15 +161,15 @@ class SupervisedCommand:
     @property
     def is_accounted_for(self) -> bool:
         """Whether the keeper has seen all of its processes end."""
-        return self._status is not None or self._failure is not None
+        return self._exit is not None or self._failure is not None
 
-    def status(self) -> int | None:
+    def exit(self) -> Exit | None:
         """Once it is over. None if its keeper was killed. Raises `CannotStart` if none of it ran."""
         if self.group is None:
             raise CannotStart(f"Could not start {self._argv[0]!r}: the watchdog that ends it with its lease failed.")
         if self._failure:
             raise self._failure
-        return self._status
+        return self._exit
 
     async def close(self) -> None:
         """Kill whatever is left, and wait until it is gone."""
@@ -194,7 +203,7 @@ class SupervisedCommand:
             case Report.NOT_STARTED:
                 self._failure = CannotExecute(self._argv[0], values[0], os.fsdecode(values[1]))
             case Report.EXITED:
-                self._status = values[0]
+                self._exit = Exit(*values)
 
 
 def _socket_pair() -> tuple[socket.socket, socket.socket]:

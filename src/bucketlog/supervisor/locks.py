@@ -45,9 +45,12 @@ class _Interrupts:
             signal.signal(number, previous)
 
     def _on_signal(self, number: int) -> None:
-        if number != signal.SIGINT and not self.drain.is_set():
-            self.termination.set_result(int(number))
-        (self.stop if self.drain.is_set() else self.drain).set()
+        if not self.drain.is_set():
+            if number != signal.SIGINT:
+                self.termination.set_result(int(number))
+            self.drain.set()
+        elif number != signal.SIGHUP:  # one closed terminal sends several
+            self.stop.set()
 
 
 async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> int:
@@ -80,7 +83,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
 async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
     holding = kept_through_outages(checkout, lease)
     try:
-        status = await run_child(
+        status, *_ = await run_child(
             checkout, holding, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
         )
     except CannotExecute as error:

@@ -72,6 +72,8 @@ async def work(session: Session) -> int:
     events = {"started": 0} | {outcome: 0 for outcome in get_args(Outcome) if outcome != "running"}
 
     def on_signal(number: int) -> None:
+        if number == signal.SIGHUP and control.was_signalled:  # one closed terminal sends several
+            return
         control.signal()
         hint = None if control.is_stopping else "a second signal stops the running jobs"
         logs.event("stopping" if control.is_stopping else "draining", signal=signal.Signals(number).name, hint=hint)

@@ -20,6 +20,7 @@ _WATCHDOG_WORDS = b"from watchdog.server import serve"
 FREEZE_SIGNAL = signal.SIGURG  # asks a nested keeper to freeze its command; anything else ignores it
 
 _STOPPED = b"T", b"t"
+_BUSY = b"R", b"D", b"U"
 
 
 class Process(NamedTuple):
@@ -273,6 +274,10 @@ class Family:
         self.note_reaped()
         return self._group is not None or bool(self._listing and self._members())
 
+    def may_hold_output(self) -> bool:
+        """Whether any is busy or reads from a pipe, as a filter does that has yet to pass on all of its input."""
+        return any(member.state in _BUSY or _reads_pipe(member) for member in self._members())
+
     def _members(self, with_nested: bool = True) -> list[Process]:
         """Oldest first, without zombies.
 
@@ -300,6 +305,12 @@ class Family:
                 os.killpg(self._group, number)
                 return True
         return False
+
+
+def _reads_pipe(process: Process) -> bool:
+    with suppress(OSError):
+        return os.readlink(f"/proc/{process.pid}/fd/0").startswith("pipe:")
+    return False
 
 
 def _is_stopped(process: Process) -> bool:

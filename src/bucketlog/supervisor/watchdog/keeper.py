@@ -11,7 +11,7 @@ from typing import Any
 
 from .family import FREEZE_SIGNAL, Family, adopt_orphans, has_proc
 from .gate import Gate
-from .messages import Launch, Order, Report, Times, encode, read_message, take_messages
+from .messages import Exit, Launch, Order, Report, Times, encode, read_message, take_messages
 from .sentinel import Sentinel
 
 GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
@@ -80,7 +80,7 @@ class _Command:
         self._was_signalled = False
         self._is_ending = False
         self._end_at = _NEVER
-        self._status: int | None = None
+        self._exit: Exit | None = None
         self._has_children = True
         self._wakeups = wakeups
         signal.signal(FREEZE_SIGNAL, self._freeze_until_told)
@@ -100,7 +100,7 @@ class _Command:
         if not self.has_survivors():
             self._family.remove_tripwires()
         failure = self._gate.failure()
-        return encode(Report.NOT_STARTED, *failure) if failure else encode(Report.EXITED, self._status)
+        return encode(Report.NOT_STARTED, *failure) if failure else encode(Report.EXITED, *self._exit or ())
 
     def has_survivors(self) -> bool:
         return self._has_children or self._family.has_others()
@@ -121,7 +121,7 @@ class _Command:
             self._report(Report.EXPIRED)
             self._end(GRACE_S if now < times.kill_at else 0)
         self._reap()
-        if now >= times.kill_at or uptime >= self._end_at or (self._status is not None and not self._is_lingering()):
+        if now >= times.kill_at or uptime >= self._end_at or (self._exit and not self._is_lingering()):
             return False
         if now < times.freeze_at and self._state is not _CommandState.RUNNING:
             self._gate.open() if self._state is _CommandState.GATED else self._family.thaw()
@@ -129,7 +129,7 @@ class _Command:
         if uptime >= self._look_at and self._state is not _CommandState.GATED:
             self._family.lay_tripwires()
             self._look_at = uptime + min(_LONGEST_LOOK_S, _FIRST_LOOK_S + (uptime - self._started_at) / 4)
-        is_watchful = self._state is _CommandState.FROZEN or self._status is not None
+        is_watchful = self._state is _CommandState.FROZEN or self._exit
         waits = [at - now for at in (times.freeze_at, times.warn_at, times.kill_at)]
         waits += [self._end_at - uptime, self._look_at - uptime, _WATCHFUL_SLEEP_S if is_watchful else _LONGEST_SLEEP_S]
         self._sleep(min(wait for wait in waits if wait > 0) - (self._now() - uptime), self._holder)
@@ -139,11 +139,11 @@ class _Command:
         self._times = self._times._replace(freeze_at=-_NEVER)
 
     def _is_lingering(self) -> bool:
-        """A shell dies of a signal at once, but what it started has a grace to clean up."""
-        if not self._was_signalled or self._state is not _CommandState.RUNNING:
+        """A shell dies of a signal at once, but what it started has a grace to clean up. A filter has it to finish."""
+        if self._state is not _CommandState.RUNNING:
             return False
         self._end_at = min(self._end_at, self._now() + GRACE_S)
-        return self.has_survivors()
+        return self.has_survivors() and (self._was_signalled or self._family.may_hold_output())
 
     def _read(self, holder: socket.socket) -> None:
         data = b""
@@ -163,6 +163,7 @@ class _Command:
 
     def _end(self, grace_s: float) -> None:
         """Only a running command has a grace: a frozen one is never woken to be told."""
+        self._reap()  # one that has exited already was told nothing
         grace_s = grace_s if self._state is _CommandState.RUNNING else 0
         if grace_s and not self._is_ending:
             self._pass_on(signal.SIGTERM)
@@ -187,9 +188,9 @@ class _Command:
                         self._report(Report.PAUSED, os.WSTOPSIG(status))
                 else:
                     self._family.note_reaped()
-                    if pid == self._gate.pid and self._status is None:
+                    if pid == self._gate.pid and self._exit is None:
                         code = os.waitstatus_to_exitcode(status)
-                        self._status = code if code >= 0 else 128 - code
+                        self._exit = Exit(code if code >= 0 else 128 - code, max(-code, 0), self._is_ending)
         except ChildProcessError:
             self._has_children = False
 
@@ -198,7 +199,7 @@ class _Command:
         while self.has_survivors():
             # One look can miss a process whose parent died during it. What several cannot kill is another user's.
             idle_rounds = 0 if self._family.kill() else idle_rounds + 1
-            if self._status is not None and (idle_rounds > 2 or self._now() >= give_up_at):
+            if self._exit and (idle_rounds > 2 or self._now() >= give_up_at):
                 return
             self._sleep(0.01 if self._now() < give_up_at else _LONGEST_SLEEP_S, None)
             self._reap()

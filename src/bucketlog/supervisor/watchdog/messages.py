@@ -22,7 +22,7 @@ class Report(IntEnum):
     PAUSED = 2  # the signal that stopped the command
     EXPIRED = 3  # `warn_at` has come, and no later times will count
     NOT_STARTED = 4  # an errno, and the file that it is about
-    EXITED = 5  # the status as a shell would give it, once every process is gone
+    EXITED = 5  # an `Exit`, once every process is gone
 
 
 class Launch(NamedTuple):
@@ -32,6 +32,14 @@ class Launch(NamedTuple):
     descriptors: list[int]  # the command's numbers for those that were sent, after the socket and the marker
     mark: bytes
     notes: list[bytes]  # files to remove at the end
+
+
+class Exit(NamedTuple):
+    """How the command's first process ended."""
+
+    status: int  # as a shell would give it
+    signal: int  # that killed it, or 0
+    was_told_to_end: bool  # by its keeper, while it was still there
 
 
 class Times(NamedTuple):

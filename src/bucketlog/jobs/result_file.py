@@ -1,0 +1,78 @@
+"""Where a job's process leaves its result. That is in the checkout, since temporary folders get cleaned."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Final
+
+from bucketlog.checkout import Checkout
+from bucketlog.errors import InvalidInput
+from bucketlog.jobs.definitions import read_text
+from bucketlog.local.disk import entries
+from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
+
+_SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
+_ID: Final = "id"
+
+
+class ResultFile:
+    """In a folder of one attempt's own, beside a file with the job's id."""
+
+    def __init__(self, checkout: Checkout, generation: int) -> None:
+        self._checkout = checkout
+        self.folder = _folder(checkout) / str(generation)
+        self.path = self.folder / "result.json"
+
+    def prepare(self, id: str) -> None:
+        self.remove()  # a recovery may give a generation again
+        _folder(self._checkout).mkdir(exist_ok=True)
+        self.folder.mkdir(mode=0o700)
+        (self.folder / _ID).write_bytes(id.encode())
+
+    def remove(self) -> None:
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    async def read(self) -> Any:
+        """None if the job left none."""
+        try:
+            return await self._checkout.env.offload(self._read) if self._is_large() else self._read()
+        except OSError as error:
+            raise InvalidInput(f"Could not read BUCKETLOG_RESULT: {error}.") from error
+
+    def _is_large(self) -> bool:
+        return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
+
+    def _read(self) -> Any:
+        if not self.path.exists():
+            if not (self.folder / _ID).exists():
+                raise InvalidInput("The folder of BUCKETLOG_RESULT was emptied, so it may have had one.")
+            return None
+        if not self.path.is_file():
+            raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
+        text = read_text(self.path, 2 * MAX_COMMIT_BYTES)
+        if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
+            raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
+        return parse_json(text, "BUCKETLOG_RESULT", may_quote=False)
+
+
+def result_files(checkout: Checkout) -> list[tuple[str, int]]:
+    """The ids and generations of the attempts that have one: those that are running, or whose runners were killed."""
+    found = []
+    for folder in entries(_folder(checkout)):
+        with suppress(OSError, ValueError):
+            if id := (folder / _ID).read_bytes().decode():
+                found.append((id, int(folder.name)))
+    return found
+
+
+def split_result(result: Any) -> tuple[dict[str, Any], str | None]:
+    """The fields of its `txn` document, and its `fail`, which says why the attempt has failed all the same."""
+    if not isinstance(result, dict):
+        return require_transaction({} if result is None else result), None
+    if not isinstance(failure := result.get("fail"), str | None):
+        raise InvalidInput('`fail` must be text that says why, such as "3 tests failed".')
+    return require_transaction({name: value for name, value in result.items() if name != "fail"}), failure
+
+
+def _folder(checkout: Checkout) -> Path:
+    return checkout.folder / "results"

@@ -1,0 +1,26 @@
+"""Threads of their own: jobs may run for hours, and would starve the pool that the checkout needs."""
+
+import asyncio
+import contextvars
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(work())
+        except (StopIteration, SystemExit, KeyboardInterrupt) as error:  # these would end or confuse the event loop
+            future.set_exception(RuntimeError(f"the function raised {error!r}"))
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=contextvars.copy_context().run, args=[run], name="bucketlog job", daemon=True).start()
+    return asyncio.wrap_future(future)

@@ -1,0 +1,147 @@
+"""How a job's process ended decides its attempt, whenever its runner notices, and whatever else the runner was told."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from shell import PATIENCE_S, next_event, until
+from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
+
+RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
+
+
+def start_one(cli, teammate, definition, *options):
+    """The runner, and the id of its job's process."""
+    define(cli, task=definition)
+    teammate.jobs.submit("task", "one")
+    runner, starts = cli.start("work", "--json", *options), cli.folder / "starts"
+    until(lambda: starts.exists() and starts.read_text().endswith("\n"))
+    return runner, int(starts.read_text())
+
+
+def drain_remotely(cli, teammate, runner):
+    cli("runner", "drain", teammate.jobs.show("one").attempts[0].runner)
+    wait_for_warning(runner, "told to drain")
+
+
+def signal_once(cli, teammate, runner):
+    runner.terminate()
+    next_event(runner, "draining")
+
+
+@needs_proc
+@pytest.mark.parametrize(("status", "outcome"), [(0, "done"), (3, "failed")])
+def test_a_stop_does_not_undo_an_exit_that_the_runner_has_yet_to_see(cli, teammate, status, outcome):
+    runner, pid = start_one(cli, teammate, script(f"{GATED}; {RESULT}; exit {status}"), "--ttl", "120")
+    signal_once(cli, teammate, runner)
+    runner.send_signal(signal.SIGSTOP)
+    (cli.folder / "open").touch()
+    until(lambda: not Path(f"/proc/{pid}").exists())
+    runner.terminate()
+    runner.send_signal(signal.SIGCONT)
+    assert runner.wait(PATIENCE_S) == 0
+    assert (outcomes(teammate.jobs.show("one")), teammate.get("total").exists) == ([outcome], status == 0)
+
+
+@pytest.mark.parametrize("drain", [drain_remotely, signal_once])
+@pytest.mark.parametrize("status", [129, 143])
+def test_a_jobs_own_status_is_not_taken_for_a_signal(cli, teammate, drain, status):
+    runner, _ = start_one(cli, teammate, script(f"{GATED}; exit {status}"))
+    drain(cli, teammate, runner)
+    (cli.folder / "open").touch()
+    assert runner.wait(PATIENCE_S) == 0
+    assert teammate.jobs.show("one").state == "failed"
+
+
+@pytest.mark.parametrize(("drain", "state"), [(drain_remotely, "failed"), (signal_once, "pending")])
+def test_a_killed_job_is_handed_back_only_if_its_runner_was_signalled_too(cli, teammate, drain, state):
+    runner, pid = start_one(cli, teammate, script(GATED))
+    drain(cli, teammate, runner)
+    os.kill(pid, signal.SIGTERM)
+    assert runner.wait(PATIENCE_S) == 0
+    assert teammate.jobs.show("one").state == state
+
+
+def test_the_first_signal_after_a_remote_drain_lets_the_job_finish(cli, teammate):
+    runner, _ = start_one(cli, teammate, script(GATED))
+    drain_remotely(cli, teammate, runner)
+    signal_once(cli, teammate, runner)
+    (cli.folder / "open").touch()
+    assert runner.wait(PATIENCE_S) == 0
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
+
+
+def test_a_second_hangup_stops_no_job(cli, teammate):
+    runner, _ = start_one(cli, teammate, script(GATED))
+    runner.send_signal(signal.SIGHUP)
+    next_event(runner, "draining")
+    runner.send_signal(signal.SIGHUP)
+    assert [each.state for each in teammate.runners.list()] == ["draining"]  # it has had time to hear that
+    (cli.folder / "open").touch()
+    assert runner.wait(PATIENCE_S) == 0
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
+
+
+def test_a_result_outlasts_the_cleaning_of_the_temporary_folder(cli, teammate, tmp_path):
+    (temporary := tmp_path / "temporary").mkdir()
+    define(cli, task=script(f"{RESULT}; rm -rf '{temporary}'/*"))
+    teammate.jobs.submit("task", "one")
+    cli("work", "--until-idle", env={"TMPDIR": str(temporary)})
+    assert (teammate.jobs.show("one").state, teammate.get("total").value) == ("done", 1)
+    assert list((cli.folder / ".bucketlog/results").iterdir()) == []
+
+
+def test_a_result_that_was_removed_is_not_taken_for_none(cli, teammate):
+    define(cli, task=script(f'{RESULT}; rm "$(dirname "$BUCKETLOG_RESULT")"/*'))
+    teammate.jobs.submit("task", "one")
+    cli("work", "--until-idle")
+    job = teammate.jobs.show("one")
+    assert job.state == "failed" and "was emptied" in job.attempts[0].error
+
+
+def test_a_killed_runners_result_goes_with_its_job(cli, teammate):
+    runner, _ = start_one(cli, teammate, script(f"{RESULT}; {GATED}", attempts=1), "--ttl", "5")
+    runner.kill()
+    cli.start("work")
+    assert teammate.jobs.wait("one", PATIENCE_S).state == "lost"
+    assert list((cli.folder / ".bucketlog/results").iterdir()) != []
+    cli("job", "delete", "one", "--yes")
+    assert list((cli.folder / ".bucketlog/results").iterdir()) == []
+
+
+@pytest.mark.parametrize("ending", ["raise SystemExit", "raise ValueError", "def late(): import nowhere\nlate()", ""])
+def test_a_module_that_acts_on_import_has_had_its_start(cli, teammate, ending):
+    (cli.folder / "mailer.py").write_text(f"open('sent', 'a').write('mail')\n{ending}\n")
+    define(cli, task={"function": "mailer:main"})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
+
+
+def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate):
+    (cli.folder / "mailer.py").write_text("import nowhere\ndef main(job): pass\n")
+    define(cli, task={"function": "mailer:main", "attempts": 1})
+    teammate.jobs.submit("task", "one")
+    assert "nowhere" in work_until_idle(cli, code=1)[0]
+    assert teammate.jobs.show("one").attempts == []
+
+
+def test_output_is_whole_although_nobody_reads_the_runners(cli, teammate):
+    define(cli, task=script("seq 300000; exit 1", share_output=True))
+    teammate.jobs.submit("task", "one")
+    runner = cli.start("work", "--quiet")
+    assert teammate.jobs.wait("one", PATIENCE_S).state == "failed"
+    printed = "".join(f"{number}\n" for number in range(1, 300_001))
+    assert "".join(part.text for part in teammate.jobs.logs("one")) == printed
+    assert runner.stderr.read(len(printed)).decode() == printed
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only a busy filter is waited for")
+def test_a_filter_passes_on_what_the_job_printed(cli, teammate):
+    text = "exec > >(read -r first; sleep 0.3; echo $first; cat); echo one; echo two"
+    define(cli, task={"command": ["bash", "-c", text]})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert "one" in (shown := cli("job", "logs", "one").out) and "two" in shown

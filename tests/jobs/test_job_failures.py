@@ -1,0 +1,189 @@
+"""A failure ends only its own work: never a runner, or the jobs beside it. Times here are virtual."""
+
+import asyncio
+from contextlib import suppress
+from decimal import Decimal
+
+import pytest
+from job_world import outcomes, start_runner, until
+
+from bucketlog import Conflict, JobDefinition
+from bucketlog.jobs import holds
+from bucketlog.jobs.chores import Chores
+from bucketlog.leases.election import SweeperElection
+from bucketlog.protocol import documents
+from bucketlog_lab.simulation import true_time, virtual
+
+
+async def director(world):
+    return (await world.start("director", max_staleness=0)).db
+
+
+@pytest.mark.parametrize("delay", [0, 2])
+@virtual
+async def test_a_limit_by_a_number_with_many_digits(world, starts, delay):
+    db = await director(world)
+    await db.apply(jobs := starts.definition(limit=1, limit_by="batch"))
+    for id in "ab":
+        await db.jobs.submit("job", id, {"batch": Decimal("1799243924.123456789"), "seconds": 20}, delay=delay)
+    assert (await db.work(jobs, concurrency=2, until_idle=True)).done == 2
+    assert starts[1][2] - starts[0][2] >= 20
+
+
+@virtual
+async def test_a_result_that_raises_fails_only_its_own_job(world, starts):
+    async def plan(job):
+        await asyncio.sleep(1)
+        return {"submit": ({"name": "job", "args": row["id"]} for row in [{"id": 1}, {}])}
+
+    db = await director(world)
+    await db.commit(submit=[{"name": "plan", "id": "plan"}, {"name": "job", "id": "sound", "args": {"seconds": 9}}])
+    await db.work({"plan": plan} | starts.definition(), concurrency=2, until_idle=True)
+    [attempt] = (await db.jobs.show("plan")).attempts
+    assert (attempt.outcome, attempt.error) == ("failed", "KeyError: 'id'")
+    assert (starts.ids, outcomes(await db.jobs.show("sound"))) == (["sound"], ["done"])
+
+
+@virtual
+async def test_a_listener_that_raises_ends_nothing(world, starts, caplog):
+    heard = []
+
+    def listen(event):
+        heard.append(event.kind)
+        raise KeyError(event.id)
+
+    db = await director(world)
+    await db.commit(submit=[{"name": "job", "id": id} for id in "ab"])
+    assert (await db.work(starts.definition(), until_idle=True, on_event=listen)).done == 2
+    assert (starts.ids, heard) == (["a", "b"], ["started", "done"] * 2)
+    assert "KeyError" in caplog.text
+
+
+def fail_once(monkeypatch, owner, name, error):
+    errors, sound = [error], getattr(owner, name)
+
+    async def failing(self):
+        if errors:
+            raise errors.pop()
+        return await sound(self)
+
+    monkeypatch.setattr(owner, name, failing)
+    return errors
+
+
+@pytest.mark.parametrize("error", [TypeError("a bug"), OSError(24, "Too many open files")])
+@virtual
+async def test_a_chore_that_raises_is_tried_again_while_jobs_go_on(world, starts, monkeypatch, error):
+    db, errors = await director(world), fail_once(monkeypatch, Chores, "undo_holds", error)
+    await db.apply(jobs := starts.definition(limit=2))
+    await db.commit(submit=[{"name": "job", "id": "long", "args": {"seconds": 60}}, {"name": "job", "delay": 5}])
+    assert (await db.work(jobs, concurrency=2, until_idle=True)).done == 2
+    assert (errors, len(starts)) == ([], 2)
+
+
+@virtual
+async def test_a_sweeper_that_raises_starts_again(world, starts, monkeypatch):
+    db = await director(world)
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    holder = await start_runner(world, "holder", starts.definition(), ttl=10)
+    await until(lambda: starts)
+    holder.pause()
+    errors = fail_once(monkeypatch, SweeperElection, "check", TypeError("a bug"))
+    await start_runner(world, "heir", starts.definition(), ttl=10)
+    assert (outcomes(await db.jobs.wait("one", timeout=300)), errors) == (["lost", "done"], [])
+
+
+@pytest.mark.parametrize("terms", [{"after": ["build"]}, {"delay": 5}])
+@virtual
+async def test_jobs_too_large_for_one_commit_are_released_in_several(world, starts, monkeypatch, terms):
+    monkeypatch.setattr(documents, "MAX_COMMIT_BYTES", 100_000)
+    monkeypatch.setattr(holds, "MOST_FURTHER_BYTES", 30_000, raising=False)
+    db = await director(world)
+    await db.apply(jobs := starts.definition(limit=100))
+    await db.jobs.submit("job", "build")
+    for _ in range(20):
+        await db.jobs.submit("job", args={"padding": "x" * 10_000}, **terms)
+    await asyncio.sleep(10)
+    assert (await db.work(jobs, until_idle=True)).done == len(starts) == 21
+    assert max([len(commit.system_changes) async for commit in db.log(system=True)]) < 40
+
+
+@virtual
+async def test_a_result_is_saved_although_the_runner_is_cancelled_meanwhile(world):
+    async def job(_):
+        asyncio.get_running_loop().call_later(1, holder.working.cancel)
+        asyncio.get_running_loop().call_later(2, world.bucket.heal)
+        world.bucket.inject("outage", client="holder")
+        return {"add": {"total": 1}}
+
+    db = await director(world)
+    await db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": job})
+    await until(holder.working.done)
+    assert (outcomes(await db.jobs.show("one")), (await db.get("total")).value) == (["done"], 1)
+
+
+@pytest.mark.parametrize("outage_s", [0, 45])
+@pytest.mark.parametrize(("settings", "ids"), [({"retries": 1, "backoff": 0}, "a"), ({"limit": 1}, "ab")])
+@virtual
+async def test_code_that_cannot_be_stopped_is_joined_by_none_on_another_runner(world, settings, ids, outage_s):
+    spans = []
+
+    async def stubborn(job):
+        spans.append(span := [true_time()])
+        while len(spans[0]) == 1 and span is spans[0] and true_time() < span[0] + 150:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+        span.append(true_time())
+
+    db = await director(world)
+    for name in "one", "other":
+        await start_runner(world, name, {"job": JobDefinition(function=stubborn, timeout=2, **settings)}, ttl=10)
+    await db.commit(submit=[{"name": "job", "id": id} for id in ids])
+    await asyncio.sleep(20)
+    fault = world.bucket.inject("outage")
+    await asyncio.sleep(outage_s)
+    world.bucket.heal(fault)
+    await until(lambda: len(spans) == 2 and len(spans[0]) == 2, 300)
+    assert spans[0][1] <= spans[1][0]
+    assert outcomes(await db.jobs.show("a"))[0] == "timeout"
+
+
+@pytest.mark.parametrize("method", [None, "PUT"])
+@pytest.mark.parametrize("outage_s", [40, 70, 200])
+@virtual
+async def test_output_is_shared_once_an_outage_is_over(world, method, outage_s):
+    async def fails(_):
+        asyncio.get_running_loop().call_later(outage_s, world.bucket.heal)
+        world.bucket.inject("internal", method)
+        raise ValueError("the reason")
+
+    db = await director(world)
+    await db.jobs.submit("job", "one")
+    await start_runner(world, "holder", {"job": JobDefinition(function=fails, share_output=True)})
+    await asyncio.sleep(outage_s + 10)
+    [attempt] = (await db.jobs.wait("one", timeout=120)).attempts
+    assert attempt.is_output_shared and "the reason" in attempt.output
+
+
+@virtual
+async def test_a_job_ends_although_its_output_is_refused(world):
+    async def fails(_):
+        raise ValueError("the reason")
+
+    db = await director(world)
+    await db.jobs.submit("job", "one")
+    world.bucket.inject("denied", "PUT", "output/")
+    await start_runner(world, "holder", {"job": JobDefinition(function=fails, share_output=True)})
+    [attempt] = (await db.jobs.wait("one", timeout=120)).attempts
+    assert (attempt.outcome, attempt.is_output_shared) == ("failed", False)
+
+
+@pytest.mark.parametrize(("one", "other"), [(1, True), ({"force": [0]}, {"force": [False]})])
+@virtual
+async def test_a_number_and_a_boolean_are_different_arguments(world, one, other):
+    db = await director(world)
+    await db.jobs.submit("job", "one", [one, {"a": 1, "b": 2}])
+    assert not (await db.jobs.submit("job", "one", [one, {"b": 2.0, "a": 1}])).created
+    with pytest.raises(Conflict, match="other arguments"):
+        await db.jobs.submit("job", "one", [other, {"a": 1, "b": 2}])
