@@ -1,15 +1,17 @@
-# extra-02: copy cancels a write
+# extra-02: a copy of a checkout cancels the original's write
 
-State: open
+State: fixed
 
-Found by: the project's own review.
+Found by: an earlier tester, a model.
 
-Showed: A copy of a checkout that was made during a write can cancel that write, which fails its job.
+Showed: A copy taken in the middle of a write settled that write's id, and the original's call failed, and with it its
+job.
 
-Cause: The copy has the note of the write under way but not its lock, so `writer/doubts.py` takes the writer for dead
-and withdraws the write.
+Cause: The copy's note under `sending/` has no lock, so it looks like a dead process's. A write that someone else
+cancelled was refused.
 
-No fix has been made. Meanwhile: Copy checkouts only while they are idle.
+Fix: A write whose id was cancelled by anyone but its own caller is sent again under a new id.
 
-Test: `test_a_copy_of_a_checkout_does_not_cancel_the_write_that_the_original_is_making`, in `tests/known_issues/`,
-expected to fail.
+Cost: none known.
+
+Test: `test_a_write_that_a_copy_of_its_checkout_cancels_is_sent_again` in `tests/writer/test_interruptions.py`.

@@ -310,8 +310,13 @@ async def test_a_large_commit_is_judged_on_records_that_changed_while_it_was_pre
         if change == "restore":
             await forget_history(b)
         upload.release()
-        saved = await writing
-        assert (await b.db.get("k")).version == saved.commit
+        if change == "rewind":
+            with pytest.raises(Conflict, match="rewound"):
+                await writing
+            assert not await b.db.get("k")
+        else:
+            saved = await writing
+            assert (await b.db.get("k")).version == saved.commit
         await b.db.verify()  # which recomputes the digest
 
 

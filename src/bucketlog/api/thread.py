@@ -11,7 +11,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
 from bucketlog.bucket.forks import hold_during_forks
-from bucketlog.checkout import CLOSED, naming_writes
+from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error
 from bucketlog.job_clock import on_clock
 from bucketlog.leases.fences import borrowed_clock
@@ -62,7 +62,7 @@ class LoopThread:
 
         The caller's context goes along, and with it the leases that fence its writes.
         """
-        with naming_writes(), on_clock(borrowed_clock()):
+        with naming_writes(), on_clock(borrowed_clock()), call.order.waited_for():
             try:
                 self._start(call, work)
                 task = call.wait()
@@ -115,10 +115,11 @@ class _Call:
         self._is_started = False
         self._task: asyncio.Future[Any] | None = None
         self._for_caller: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
+        self.order = BlockingCall(self._for_caller.put)
 
     def start(self, work: Awaitable[Any]) -> None:
         def begin() -> None:
-            self._task = asyncio.ensure_future(work)
+            self._task = self.order.task = asyncio.ensure_future(work)
             self._task.add_done_callback(lambda _: self._for_caller.put(None))
 
         self._is_started = True

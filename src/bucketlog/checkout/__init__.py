@@ -36,6 +36,7 @@ from bucketlog.writer.doubts import write_ids as write_ids
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
+from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.pending import CLOSED as CLOSED
 from bucketlog.writer.pending import Fence as Fence
 from bucketlog.writer.timing import turnaround_s as turnaround_s

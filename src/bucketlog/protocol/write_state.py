@@ -73,7 +73,7 @@ class WriteState:
         self.decision: Decision | None = None
         self.error: Error | None = None  # why it was withdrawn or given up
         self.witness: Callable[[bytes], bool] | None = None  # must accept an id before anything is sent under it
-        self.before_sending: Callable[[bytes], None] | None = None  # is given the id
+        self.note_id: Callable[[bytes], None] | None = None  # nothing is sent under an id for which it raises
 
     @property
     def may_land(self) -> bool:
@@ -92,17 +92,20 @@ class WriteState:
     def prepare(self, at: Position, new_id: Callable[[], bytes]) -> None:
         """Make an unsent write valid for the round after `at`."""
         if self.stage is Stage.UNSENT and (self.seen is None or self.seen.round <= at.round):
+            self.seen = at
             if not self.id or at.round + 1 not in window_of(self.id):
                 self.id = new_id()
-            self.seen = at
+                try:
+                    if self.note_id:
+                        self.note_id(self.id)
+                except Error as error:
+                    return self.withdraw(error)
             if self.witness and not self.witness(self.id):
                 self.withdraw(Error("Its caller has gone, so nothing was written."))
 
     def note_sent(self, through: int) -> Callable[[], None]:
         """Call it before the request leaves. Call what it gives only if it is certain that no byte did."""
         through *= self.stage is not Stage.WITHDRAWING  # a cancellation that lands late changes nothing
-        if through and self.before_sending:
-            self.before_sending(self.id)
         self._exposures.append(through)
         self._on(_Event.SENT)
 

@@ -18,12 +18,21 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
-from bucketlog.protocol.write_state import Stage, in_doubt
+from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
-from bucketlog.writer.doubts import Doubts, as_errand, enlist, name_in, naming_writes
+from bucketlog.writer.doubts import (
+    Doubts,
+    as_errand,
+    enlist,
+    name_in,
+    name_in_current_error,
+    naming_to_awaiters,
+    naming_writes,
+)
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
+from bucketlog.writer.order import in_callers_order
 from bucketlog.writer.pending import CLOSED, Fence, Write
 
 _LONGEST_WITHDRAWAL_S = 3.0
@@ -58,6 +67,13 @@ class Committer:
 
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
+        with naming_to_awaiters():
+            async with in_callers_order(self._client, self._doubts.checkout_folder, timeout_s):
+                return await self._commit_through_outages(request, fences, timeout_s, large)
+
+    async def _commit_through_outages(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
+    ) -> Decision:
         while True:
             generations = [fence.generation for fence in fences]
             self._under_way += 1
@@ -69,7 +85,7 @@ class Committer:
                 if isinstance(error, OutcomeUnknown):
                     try:
                         decision = await self.outcome(bytes.fromhex(error.id), timeout_s)
-                    except HistoryGone:
+                    except Error:  # which might pass for "nothing was written"
                         raise error from None
                     if decision and decision.verdict <= Verdict.EDITED:
                         return await self._with_logged_effects(decision, request, error)
@@ -94,22 +110,20 @@ class Committer:
 
         `OutcomeUnknown` means that it may be asked again, and `HistoryGone` that the log can no longer tell.
         """
-        window = window_of(id)
+        window, gone = window_of(id), None
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
                 head = await self._log.whole_head()
                 if (at := head.position).round < window.start - 1 or not window:
                     raise InvalidInput(f"No write to this store has had the id {id.hex()}. Check the id and the store.")
-                decision = await self._find_decision(id, head)
+                try:
+                    decision = await self._find_decision(id, head)
+                except HistoryGone as error:  # it may be undecided, so it must still be cancelled
+                    decision, gone = None, error
         except TimeoutError:
             raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
-        except Unavailable as error:
+        except (Unavailable, HistoryGone) as error:
             raise OutcomeUnknown(f"The outcome is not known yet. {error}", id.hex()) from error
-        except HistoryGone as error:
-            raise HistoryGone(
-                f"The bucket no longer keeps the part of the log that would show whether {id.hex()} was saved, so "
-                "asking again will not help. Look at the records that it would have written."
-            ) from error
         if decision is None and at.round < window[-1]:
             write = Write(None, [], self._replica.requests.count)
             write.id, write.seen = id, at
@@ -118,6 +132,11 @@ class Committer:
             with as_errand(), suppress(_NeverDecided):
                 decision = await self._decide(write, timeout_s)
         self._doubts.remove(id)
+        if gone and not (decision and decision.verdict <= Verdict.EDITED):
+            raise HistoryGone(
+                f"The bucket no longer keeps the part of the log that would show whether {id.hex()} was saved, so "
+                "asking again will not help. Look at the records that it would have written."
+            ) from gone
         return decision
 
     async def settle_doubts(self, timeout_s: float) -> None:
@@ -137,6 +156,7 @@ class Committer:
 
     async def close(self) -> None:
         self.is_closed = True
+        name_in_current_error(self._doubts.under_way.writes)
         await self.writer.close()
         await stop(*self._settling.values())
         self._doubts.under_way.close()
@@ -196,7 +216,9 @@ class Committer:
         while True:
             try:
                 if is_large or request.writes.size() >= tuning.attachment_bytes:
-                    write = await self._prepare(request, fences, timeout_s, is_large, patched, untouched)
+                    synced = await self._synced(timeout_s)
+                    request = replace(request, lineage=request.lineage or synced.lineage)
+                    write = await self._prepare(request, synced, fences, timeout_s, is_large, patched, untouched)
                 elif at := await self._place_in_series(request.writes.size(), timeout_s):
                     write = self._write(*await self._attach(request, request.writes, at), fences)
                 else:
@@ -210,10 +232,10 @@ class Committer:
                         return saved
                     if write.request is None:
                         raise write.lost_lease() or self._client.nothing_written() from None
-                    if not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
-                        request = replace(request, lineage=write.request.lineage)
                     continue
                 finally:
+                    if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
+                        request = replace(request, lineage=write.request.lineage)
                     self.writer.rounds.builder.preparations.own.pop(attachment, None)
             except (Overtaken, Corrupt) as error:
                 if untouched and isinstance(error, Overtaken):
@@ -231,7 +253,7 @@ class Committer:
                 is_first = False  # the reset may have come before the call
             elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
                 return _with_effects(decision, request, write.written(), large)
-            elif decision.verdict is not Verdict.COLLECTED:
+            elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout
                 return decision
 
     async def _saved_in_collected_round(
@@ -251,6 +273,7 @@ class Committer:
     async def _prepare(
         self,
         request: Request,
+        at: Position,
         fences: Sequence[Fence],
         timeout_s: float,
         is_large: bool,
@@ -259,9 +282,7 @@ class Committer:
     ) -> Write:
         """Upload its writes if they are many, and judge it ahead if it is large."""
         env, large = self._env, None
-        at = await self._synced(timeout_s)
         view = self._local.view()
-        request = replace(request, lineage=request.lineage or at.lineage)
         if is_large and request.patches:
             request = await env.offload(partial(patched.of, request, view))
         writes = request.writes
@@ -342,7 +363,7 @@ class Committer:
         write.timers.append(self._env.call_later(timeout_s - withdrawal_s, withdraw, unless=is_moving))
         if not self._has_written:
             self._check_denials(write, Denials(self._client, Action.COMMIT))
-        write.before_sending = partial(self._doubts.under_way.note, write)
+        write.note_id = partial(self._doubts.under_way.note, write)
         enlist(write)
         try:
             try:
@@ -384,10 +405,8 @@ class Committer:
         if not write.has_ended:
             write.give_up(Error("The write was interrupted."))
         retrieve_failure(write.result)
-        if write.stage is Stage.UNKNOWN:
-            self._doubts.add(write.id)
-        write.before_sending = None
-        self._doubts.under_way.forget(write)
+        write.note_id = None
+        self._doubts.note_end(write)
         if is_interrupted and not self.is_closed:
             self._settle(write.id)
 

@@ -1,25 +1,30 @@
 """Writes that ended while they might still land: how callers learn their ids, and how later writes stay behind them."""
 
+import asyncio
 import fcntl
 import os
+import sys
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
+from traceback import walk_tb
 from weakref import WeakSet
 
-from bucketlog.errors import Error, OutcomeUnknown
-from bucketlog.local.disk import Descriptor, add_flag, entries, remove_flag, try_lock
+from bucketlog.errors import DiskError, Error, OutcomeUnknown
+from bucketlog.local.disk import Descriptor, add_flag, entries, remove_flag, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
+from bucketlog.writer.awaiters import IDS, ids_dropped_by, tell_cancellers, tell_gatherers
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
-_IDS = "bucketlog_write_ids"
 _NO_ID = bytes(ID_BYTES)
+_INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
 
 _calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
+_is_errand: ContextVar[bool] = ContextVar("bucketlog_errand", default=False)
 _witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
 
 
@@ -36,7 +41,38 @@ def naming_writes(write: WriteState | None = None) -> Iterator[None]:
         name_in(error, list(writes))
         raise
     finally:
-        _calls.reset(token)
+        writes.clear()  # tasks that were started within it have a copy of the context
+        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+            _calls.reset(token)
+
+
+@contextmanager
+def naming_to_awaiters() -> Iterator[None]:
+    """Like `naming_writes`, around one commit. It also names it to those who await this task and may drop its news."""
+    with naming_writes():
+        calls = _calls.get()
+        try:
+            yield
+        except _INTERRUPTIONS as error:
+            if not _is_errand.get():
+                tell_cancellers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+                if isinstance(error.__context__, KeyboardInterrupt | SystemExit):  # `asyncio.run` is ending its tasks
+                    name_in(error.__context__, calls[-1])
+            raise
+        if not _is_errand.get() and _is_whole_task():
+            tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+
+
+def _is_whole_task() -> bool:
+    """Whether the task is a call of the API and no more, so that none of the user's code hears how it ends."""
+    frame = getattr((task := asyncio.current_task()) and task.get_coro(), "cr_frame", None)
+    return frame is not None and frame.f_globals.get("__package__") == "bucketlog.api"
+
+
+def name_in_current_error(writes: Iterable[WriteState]) -> None:
+    """For writes that end because an interruption is closing their database."""
+    if isinstance(error := sys.exception(), _INTERRUPTIONS):
+        name_in(error, writes)
 
 
 def enlist(write: WriteState) -> None:
@@ -50,15 +86,16 @@ def enlist(write: WriteState) -> None:
 @contextmanager
 def as_errand() -> Iterator[None]:
     """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
-    token = _calls.set(())
+    token, errand_token = _calls.set(()), _is_errand.set(True)
     try:
         yield
     except BaseException as error:
-        vars(error).pop(_IDS, None)
+        vars(error).pop(IDS, None)
         vars(error).pop("__notes__", None)
         raise
     finally:
         _calls.reset(token)
+        _is_errand.reset(errand_token)
 
 
 @contextmanager
@@ -105,7 +142,19 @@ def write_ids(error: BaseException) -> list[str]:
     """
     if isinstance(error, Error):
         return [error.id] if isinstance(error, OutcomeUnknown) else []
-    return list(getattr(error, _IDS, ())) or (write_ids(error.__cause__) if error.__cause__ else [])
+    ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
+    if isinstance(error, BaseExceptionGroup):
+        ids += [id for member in error.exceptions for id in write_ids(member)]
+    if not ids and error.__cause__:
+        ids = write_ids(error.__cause__)
+    if isinstance(error, KeyboardInterrupt) and isinstance(error.__context__, asyncio.CancelledError):
+        ids += write_ids(error.__context__) if _is_from_asyncio(error) else []  # `asyncio.run` raises it instead
+    return list(dict.fromkeys(ids))
+
+
+def _is_from_asyncio(error: BaseException) -> bool:
+    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
+    return bool(frames) and frames[-1].f_globals.get("__package__") == "asyncio"
 
 
 def _may_be_saved(write: WriteState) -> bool:
@@ -114,11 +163,11 @@ def _may_be_saved(write: WriteState) -> bool:
     return write.may_land or write.stage is Stage.UNKNOWN
 
 
-def name_in(error: BaseException, writes: list[WriteState]) -> None:
+def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
     """Those that are saved or may be, if the error is an interruption."""
     if isinstance(error, Error):
         return
-    named: list[str] = vars(error).setdefault(_IDS, [])
+    named: list[str] = vars(error).setdefault(IDS, [])
     for write in filter(_may_be_saved, writes):
         if (id := write.id.hex()) not in named:
             named.append(id)
@@ -132,13 +181,21 @@ class Doubts:
     """The ids of this checkout's abandoned writes. Each is also an empty file, for a script's next command."""
 
     def __init__(self, folder: Path) -> None:
+        self.checkout_folder = folder
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
         self.under_way = _UnderWay(folder / "sending")
 
-    def add(self, id: bytes) -> None:
+    def add(self, id: bytes) -> bool:
+        """False if the disk could not take it."""
         self._own[id] = None
         add_flag(self._folder, id.hex())
+        return os.access(self._folder / id.hex(), os.F_OK)
+
+    def note_end(self, write: WriteState) -> None:
+        if write.stage is Stage.UNKNOWN and not self.add(write.id):
+            self.under_way.let_go()  # so that others take its id from there, as if this process had died
+        self.under_way.forget(write)
 
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
@@ -158,7 +215,7 @@ class Doubts:
 class _UnderWay:
     """A process that is killed notes nothing, so each keeps the ids that it has sent in a file that it holds a lock on.
 
-    The file is a row of slots, and is never synced. A disk that cannot take it holds up no write.
+    The file is a row of slots, and is never synced. A write whose id the disk cannot take is not sent.
     """
 
     def __init__(self, folder: Path) -> None:
@@ -168,11 +225,17 @@ class _UnderWay:
         self._slots: dict[WriteState, int] = {}
         self._free: list[int] = []
 
+    @property
+    def writes(self) -> list[WriteState]:
+        return list(self._slots)
+
     def note(self, write: WriteState, id: bytes) -> None:
         if write not in self._slots:
             self._slots[write] = self._free.pop() if self._free else len(self._slots)
-        with suppress(OSError):
+        try:
             os.pwrite((self._file or self._create(id.hex())).number, id, self._slots[write] * ID_BYTES)
+        except OSError as error:
+            raise DiskError(f"Nothing was written. {unusable(self._folder, error.strerror)}") from error
 
     def forget(self, write: WriteState) -> None:
         if (slot := self._slots.pop(write, None)) is not None:
@@ -181,7 +244,7 @@ class _UnderWay:
                 with suppress(OSError):
                     os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
 
-    def take_over(self, add: Callable[[bytes], None]) -> None:
+    def take_over(self, add: Callable[[bytes], bool]) -> None:
         """Hand over the ids of the processes that have died."""
         try:
             names = os.listdir(self._name)
@@ -192,9 +255,9 @@ class _UnderWay:
                 with suppress(OSError):
                     if try_lock(path := self._folder / name, shared=True):
                         data = path.read_bytes()
-                        for id in sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID}):
-                            add(id)
-                        path.unlink()
+                        ids = sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
+                        if all([add(id) for id in ids]):  # noqa: C419
+                            path.unlink()
 
     def close(self) -> None:
         if self._file and not self._slots:

@@ -21,6 +21,7 @@ from bucketlog.writer.answers import Answerer, Asker
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import Letter, seal_with
+from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
@@ -120,7 +121,7 @@ class Writer:
         """False if there is nothing left to do."""
         while (header := self._replica.known.header) and (read := await self._pending.read_decisions(header.position)):
             if any(write.has_ended for write in read):
-                for _ in range(3):  # tasks that were just answered get to add their next writes to the next round
+                for _ in range(3 + CANCELLATION_TURNS):  # tasks that were just answered add to the next round
                     await asyncio.sleep(0)
         self._work.clear()
         facts = self._facts(header)

@@ -1,0 +1,98 @@
+"""Carries the ids of interrupted writes past `gather`, `TaskGroup` and `wait_for`, which drop their children's errors.
+
+Guessing by time would name other callers' writes, so it follows who awaits whom. Before Python 3.14, only asyncio's
+private attributes say that, and this is the one module that reads them.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from traceback import walk_tb
+from typing import Any, Final
+from weakref import WeakKeyDictionary
+
+Node = asyncio.Future[Any] | asyncio.TaskGroup
+
+IDS: Final = "bucketlog_write_ids"  # an attribute of exceptions
+_MOST_IDS: Final = 10_000  # a group may last as long as its process
+
+_ids_under: WeakKeyDictionary[Node, deque[str]] = WeakKeyDictionary()
+_gatherings: dict[asyncio.Future[Any], None] = {}  # those with ids, until their exceptions have them
+
+
+def tell_cancellers(ids: Sequence[str]) -> None:
+    """The current task's writes were cut short. Tell those above it that are being cancelled with it."""
+    nodes: list[Node] = [task] if (task := asyncio.current_task()) else []
+    for node in nodes:
+        for awaiter in filter(_is_stopping, _awaiters(node)):
+            _note(node if isinstance(awaiter, asyncio.Task) else awaiter, ids)
+            nodes += [awaiter] * (awaiter not in nodes)
+
+
+def tell_gatherers(ids: Sequence[str]) -> None:
+    """The current task's result is that these are saved. A `gather` or a group that is then cancelled drops it."""
+    for awaiter in _awaiters(task) if (task := asyncio.current_task()) else ():
+        if not isinstance(awaiter, asyncio.Task):
+            _note(awaiter, ids)
+
+
+def ids_dropped_by(error: BaseException) -> list[str]:
+    """Those of the children of each construct that the error has passed through."""
+    for gathering in _gatherings.copy():  # whoever awaited one wakes before its other callbacks run
+        if gathering.done():
+            _hand_on(gathering)
+    frames = (frame for frame, _ in walk_tb(error.__traceback__))
+    nodes = (
+        frame.f_locals.get("fut" if frame.f_code.co_name == "wait_for" else "self")
+        for frame in frames
+        if frame.f_globals.get("__package__") == "asyncio"
+    )
+    return [
+        id for node in nodes if isinstance(node, asyncio.Future | asyncio.TaskGroup) for id in _ids_under.get(node, ())
+    ]
+
+
+def _note(node: Node, ids: Sequence[str]) -> None:
+    _ids_under.setdefault(node, deque(maxlen=_MOST_IDS)).extend(ids)
+    if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
+        _gatherings[node] = None
+        node.add_done_callback(_hand_on)
+
+
+def _hand_on(gathering: asyncio.Future[Any]) -> None:
+    _gatherings.pop(gathering, None)
+    if isinstance(error := getattr(gathering, "_exception", None), asyncio.CancelledError):
+        vars(error).setdefault(IDS, []).extend(_ids_under.pop(gathering, ()))
+
+
+def _is_gathering(node: Node) -> bool:
+    return hasattr(node, "_cancel_requested")
+
+
+def _is_stopping(node: Node) -> bool:
+    if isinstance(node, asyncio.Task):
+        return bool(node.cancelling())
+    return bool(getattr(node, "_cancel_requested", False) or getattr(node, "_aborting", False))
+
+
+def _awaiters(node: Node) -> Iterator[Node]:
+    """The tasks, gatherings and groups that wait for it, through any plain futures."""
+    if isinstance(node, asyncio.TaskGroup):
+        yield from filter(None, [getattr(node, "_parent_task", None)])
+        return
+    for callback, _ in getattr(node, "_callbacks", None) or ():
+        for woken in _woken_by(callback):
+            if isinstance(woken, asyncio.Task | asyncio.TaskGroup) or _is_gathering(woken):
+                yield woken
+            elif woken is not node:
+                yield from _awaiters(woken)
+
+
+def _woken_by(callback: Any) -> list[Node]:
+    """A task or a group by its own method, a gathering by a closure, and `wait_for` by a partial."""
+    held = [getattr(callback, "__self__", None), *getattr(callback, "args", ())]
+    if getattr(callback, "__qualname__", "").startswith("gather."):
+        with suppress(ValueError):
+            held.append(callback.__closure__[callback.__code__.co_freevars.index("outer")].cell_contents)
+    return [it for it in held if isinstance(it, asyncio.Future | asyncio.TaskGroup)]

@@ -1,0 +1,430 @@
+"""However a write is interrupted, it stays behind its caller's next, and is named if it is saved."""
+
+import asyncio
+import errno
+import os
+import signal
+import threading
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+import bucketlog
+from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog.api.database import checkout_of
+from bucketlog.api.transactions import Transaction
+from bucketlog.protocol import names
+from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.proposals import window_of
+from bucketlog.replica.log import Log
+from bucketlog.writer import doubts
+from bucketlog.writer.commit import Committer
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+from bucketlog_lab.store import Fault
+
+
+async def beside_a_combiner(world):
+    async def write(db):
+        while True:
+            await db.add("n")
+
+    others = [await world.start(f"m{n}") for n in range(4)]
+    node = await world.start("a", timeout=5, max_staleness=0)
+    for other in others:
+        other.spawn(write(other.db))
+    await asyncio.sleep(2)
+    assert any(other.db.is_combining for other in others)
+    return node
+
+
+async def in_turn(*works):
+    for work in works:
+        await work()
+
+
+async def gathered(*works):
+    await asyncio.gather(asyncio.sleep(1e6), *(work() for work in works))
+
+
+async def gathered_with_errors(*works):
+    await asyncio.gather(*(work() for work in works), return_exceptions=True)
+
+
+async def grouped(*works):
+    async with asyncio.TaskGroup() as group:
+        for work in works:
+            group.create_task(work())
+
+
+async def waited_for(*works):
+    await asyncio.wait_for(gathered(*works), 1000)
+
+
+async def gathered_waits(*works):
+    await asyncio.gather(*(asyncio.wait_for(work(), 1000) for work in works))
+
+
+async def gathered_groups(*works):
+    await asyncio.gather(*(grouped(work) for work in works))
+
+
+async def nested_groups(*works):
+    await grouped(lambda: grouped(*works[:1]), lambda: gathered_with_errors(*works[1:]))
+
+
+TOGETHER = [gathered, gathered_with_errors, grouped, waited_for, gathered_waits, gathered_groups, nested_groups]
+
+
+async def saved_commits(db, ids):
+    return {outcome.commit for id in ids if (outcome := await db.outcome(id)).saved}
+
+
+async def versions(db, prefix):
+    return {record.version async for record in db.scan(prefix)}
+
+
+@pytest.mark.parametrize("form", [in_turn, *TOGETHER])
+@virtual
+async def test_a_write_that_begins_straight_after_a_cancel_stays_behind_the_cancelled_one(form):
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        a = await beside_a_combiner(world)
+        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)  # its post and its ring
+
+        checkout, named = checkout_of(a.db), []
+
+        async def first():
+            try:
+                await a.db.put("k", "old")
+            except asyncio.CancelledError as error:
+                named.extend(write_ids(error))
+                raise
+
+        async def change_of_mind():
+            old = asyncio.create_task(form(first))
+            await held.reached(2)
+            await asyncio.sleep(0.06)  # past the pause between two posts
+            old.cancel()
+            return await checkout.commit(build_request(put={"k": "new"}))
+
+        new = await a.spawn(change_of_mind())
+        assert (await checkout.outcome(bytes.fromhex(*named))).round < new.round  # in one round, either might be first
+        held.release()
+        await asyncio.sleep(3)
+        assert (await a.db.get("k")).value == "new"
+
+
+@pytest.mark.parametrize("form", TOGETHER)
+@virtual
+async def test_timeouts_that_fire_together_each_name_all_of_their_own_writes_and_no_others(form):
+    with World() as world:
+        a = await world.start("a", max_staleness=0)
+        world.bucket.inject("hold_reply", "PUT", "head")
+        give_up_at = asyncio.get_running_loop().time() + 0.5
+
+        async def caller(prefix):
+            with pytest.raises(TimeoutError) as timed_out:
+                async with asyncio.timeout_at(give_up_at):
+                    await form(*(lambda n=n: a.db.add(f"{prefix}{n}") for n in range(3)))
+            return write_ids(timed_out.value)
+
+        named = await asyncio.gather(caller("x"), caller("y"))
+        world.bucket.heal()
+        for prefix, ids in zip("xy", named, strict=True):
+            assert len(saved := await saved_commits(a.db, ids)) == 3
+            assert saved == await versions(a.db, prefix)
+
+
+@pytest.mark.parametrize("form", [gathered, gathered_with_errors, grouped])
+@virtual
+async def test_a_timeout_names_a_write_whose_result_it_made_a_gather_or_a_group_drop(form):
+    with World() as world:
+        a = await world.start("a")
+        with pytest.raises(TimeoutError) as timed_out:
+            async with asyncio.timeout(5):
+                await form(lambda: asyncio.sleep(60), lambda: a.db.add("k"))
+        assert await saved_commits(a.db, write_ids(timed_out.value)) == {1}
+
+
+@pytest.mark.parametrize("form", [in_turn, *TOGETHER])
+@virtual
+async def test_a_timeout_does_not_name_the_write_of_an_earlier_one(form):
+    with World() as world:
+        a = await world.start("a")
+        world.bucket.inject("hold_reply", "PUT", "head")
+        for expected in 1, 0:
+            with pytest.raises(TimeoutError) as timed_out:
+                async with asyncio.timeout(0.5):
+                    await form(lambda expected=expected: a.db.add("k") if expected else asyncio.sleep(60))
+            assert len(write_ids(timed_out.value)) == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+@virtual
+async def test_whenever_writes_are_abandoned_the_next_stands_and_each_that_is_saved_is_named(seed):
+    rng = Random(seed)
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        a = await beside_a_combiner(world)
+        for turn in range(3):
+            fault = rng.choice(["hold", "hold_reply"]), "PUT", rng.choice(["", names.INBOX, "head"])
+            held, keys = world.bucket.inject(*fault, client="a", count=rng.randint(1, 4)), [f"{turn}/0", f"{turn}/1"]
+            writes, named = [lambda key=key, db=a.db: db.put(key, "old") for key in keys], []
+
+            async def first(writes=writes, named=named):
+                try:
+                    await rng.choice([gathered, gathered_with_errors, grouped])(*writes)
+                except asyncio.CancelledError as error:
+                    named.append(write_ids(error))
+
+            writing = a.spawn(first())
+            await asyncio.sleep(rng.choice([0.001, 0.03, 0.3]) * rng.uniform(0.1, 2))
+            if rng.random() < 0.3:
+                a.crash()
+                a = await world.start("a", timeout=5, max_staleness=0)
+            else:
+                writing.cancel()
+            while True:
+                with suppress(Unavailable, OutcomeUnknown):
+                    await a.db.commit(put=dict.fromkeys(keys, "new"))
+                    break
+            held.release()
+            world.bucket.heal()
+            await asyncio.sleep(1)
+            assert [(await a.db.get(key)).value for key in keys] == ["new", "new"]
+            logs = [[it async for it in a.db.log(key=key, after=0)] for key in keys]
+            old = {it.commit for log in logs for it in log if it.changes[0].value == "old"}
+            assert not named or await saved_commits(a.db, named[0]) == old
+
+
+@virtual
+async def test_a_write_that_waits_out_an_outage_of_its_job_is_named():
+    class Suspended:
+        key, generation = b"never written", 0
+
+        def check(self):
+            pass
+
+        async def goes_on_after(self, generation):
+            await asyncio.Future()
+
+    with World() as world:
+        a = await world.start("a", timeout=2)
+        a.db._fences = lambda: [Suspended()]
+        reply = world.bucket.inject("hold_reply", "PUT", "head")
+
+        async def outage():
+            await reply.reached()
+            world.bucket.inject("outage")
+
+        a.spawn(outage())
+        with pytest.raises(TimeoutError) as timed_out:
+            async with asyncio.timeout(40):
+                await a.db.add("k")
+        world.bucket.heal()
+        assert await saved_commits(a.db, write_ids(timed_out.value)) == {1}
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@virtual
+async def test_a_write_that_is_abandoned_on_a_full_disk_stays_behind_the_next(monkeypatch, is_killed):
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        a = await beside_a_combiner(world)
+        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)
+        old = a.spawn(a.db.put("k", "old"))
+        await held.reached(2)
+        monkeypatch.setattr(doubts, "add_flag", lambda *_: None)
+        failing = world.bucket.inject("outage", "PUT", client="a.2" if is_killed else "a")
+        if is_killed:
+            a.crash()
+            with pytest.raises(Unavailable):
+                await (await world.start("a", timeout=2)).db.put("k", "finds the note, and cannot copy it")
+        else:
+            with pytest.raises(OutcomeUnknown):
+                await old
+        world.bucket.heal(failing)
+        monkeypatch.undo()
+        await (await world.start("a")).db.put("k", "new")
+        held.release()
+        await asyncio.sleep(3)
+        assert (await (await world.start("b")).db.get("k")).value == "new"
+
+
+@virtual
+async def test_a_write_whose_id_the_disk_cannot_take_is_not_sent(monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with World() as world:
+        a = await world.start("a")
+        monkeypatch.setattr(doubts._UnderWay, "_create", full)
+        with pytest.raises(DiskError, match=r"Nothing was written.*No space"):
+            await a.db.put("k", 1)
+        monkeypatch.undo()
+        assert (await a.db.put("k", 2)).commit == 1
+
+
+@pytest.mark.parametrize("asks", [False, True])
+@virtual
+async def test_a_write_in_doubt_is_cancelled_though_the_log_can_no_longer_tell_of_it(monkeypatch, asks):
+    async def gone(*_):
+        raise HistoryGone
+
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        a = await beside_a_combiner(world)
+        held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)
+        old = a.spawn(a.db.put("k", "old"))
+        await held.reached(2)
+        failing = world.bucket.inject("outage", client="a")
+        with pytest.raises(OutcomeUnknown) as unknown:
+            await old
+        world.bucket.heal(failing)
+        find_decision = Log.find_decision
+        monkeypatch.setattr(Log, "find_decision", gone)
+        if asks:
+            with pytest.raises(HistoryGone):
+                await a.db.outcome(unknown.value.id)
+        else:
+            await a.db.put("other", 1)
+        checkout, id = checkout_of(a.db), bytes.fromhex(unknown.value.id)
+        assert await find_decision(checkout._log, id, window_of(id).start - 1, (await checkout.sync()).round)
+        held.release()
+        await asyncio.sleep(3)
+        assert not (await a.db.get("k")).exists
+
+
+@virtual
+async def test_a_write_that_a_copy_of_its_checkout_cancels_is_sent_again():
+    with World() as world:
+        a, copy = await world.start("a"), await world.start("copy")
+        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        writing = a.spawn(a.db.add("k"))
+        await swap.reached()
+        [note] = (a.machine.path / ".bucketlog" / "sending").iterdir()
+        (sending := copy.machine.path / ".bucketlog" / "sending").mkdir(exist_ok=True)
+        (sending / note.name).write_bytes(note.read_bytes())
+        await copy.db.put("other", 1)
+        swap.release()
+        assert await writing == 1
+
+
+@pytest.mark.parametrize("count", [1500, 3000])
+@virtual
+async def test_a_large_commit_that_a_rewind_overtakes_is_refused(count):
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        await b.db.put("price", 0)
+        upload = world.bucket.inject("hold", "PUT", "lineages/", client="a", count=1)
+        writing = a.spawn(a.db.commit(put={f"bills/{n}": "x" * 60 for n in range(count)}))
+        await upload.reached()
+        await b.db.rewind(0)
+        upload.release()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+
+
+# Real signals
+
+
+@pytest.fixture
+def signal_when_held(store):
+    """Has this thread run a handler once the store holds a request."""
+    before, senders = signal.getsignal(signal.SIGUSR1), []
+
+    def arrange(number):
+        def send():
+            store.wait_until_held()
+            signal.pthread_kill(threading.main_thread().ident, number)
+
+        senders.append(sender := threading.Thread(target=send))
+        sender.start()
+
+    yield arrange
+    for sender in senders:
+        sender.join()
+    signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("ending", [KeyboardInterrupt, SystemExit])
+@pytest.mark.parametrize("form", [in_turn, gathered, grouped, "background"])
+def test_a_signal_that_ends_asyncio_run_names_the_write(store, url, tmp_path, signal_when_held, form, ending):
+    async def main():
+        async with aio.open(tmp_path) as db:
+            if form == "background":
+                task = asyncio.create_task(db.add("k"))
+                task.add_done_callback(lambda _: task.cancelled() or task.exception())
+                await asyncio.wait([task])
+            else:
+                await form(lambda: db.add("k"))
+
+    def end(*_):
+        raise ending
+
+    bucketlog.init(url, tmp_path)
+    store.set_faults([Fault("hold_reply", method="PUT", prefix=url.rpartition("/")[2] + "/head")])
+    store.add_fault(Fault("outage", method="GET", prefix=url.rpartition("/")[2] + "/head", skip=1))
+    signal.signal(signal.SIGUSR1, end)
+    signal_when_held(signal.SIGINT if ending is KeyboardInterrupt else signal.SIGUSR1)
+    with pytest.raises(ending) as ended:
+        asyncio.run(main())
+    store.clear_faults()
+    [id] = write_ids(ended.value)
+    with bucketlog.open(tmp_path) as db:
+        assert db.outcome(id).saved
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_handlers_write_is_not_overtaken_by_the_one_that_it_interrupted(url, tmp_path, monkeypatch, raises):
+    """The first is slow to be uploaded, so that the handler's would pass it."""
+    attach, has_handler_written = Committer._attach, threading.Event()
+
+    async def signal_and_dawdle(*arguments):
+        os.kill(os.getpid(), signal.SIGUSR1)
+        await asyncio.to_thread(has_handler_written.wait, 1.5)
+        return await attach(*arguments)
+
+    def stop(*_):
+        db.put("k", "stopped")
+        has_handler_written.set()
+        while len(list(db.log(key="k"))) < 2:
+            db.sync()
+        if raises:
+            raise KeyboardInterrupt
+
+    bucketlog.init(url, tmp_path)
+    monkeypatch.setattr(Committer, "_attach", signal_and_dawdle)
+    before = signal.signal(signal.SIGUSR1, stop)
+    try:
+        with bucketlog.open(tmp_path, max_staleness=0) as db:
+            with suppress(KeyboardInterrupt):
+                db.put("k", "running" * 10_000)
+            assert db.get("k").value == "stopped"
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_an_interrupted_call_begins_no_write_until_its_handler_has_returned(url, tmp_path, monkeypatch):
+    plan, has_handler_written = Transaction._request, threading.Event()
+
+    async def signal_and_wait(*arguments):
+        os.kill(os.getpid(), signal.SIGUSR1)
+        await asyncio.to_thread(has_handler_written.wait)
+        return await plan(*arguments)
+
+    def stop(*_):
+        db.put("k", "stopped")
+        has_handler_written.set()
+        for n in range(5):
+            db.put("other", n)
+        raise KeyboardInterrupt
+
+    bucketlog.init(url, tmp_path)
+    monkeypatch.setattr(Transaction, "_request", signal_and_wait)
+    before = signal.signal(signal.SIGUSR1, stop)
+    try:
+        with bucketlog.open(tmp_path, max_staleness=0) as db:
+            with pytest.raises(KeyboardInterrupt):
+                db.transact(lambda tx: tx.put("k", "running"))
+            assert db.get("k").value == "stopped"
+    finally:
+        signal.signal(signal.SIGUSR1, before)
