@@ -147,7 +147,8 @@ class Committer:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
                 while ids:
                     with suppress(OutcomeUnknown):
-                        await asyncio.gather(*(asyncio.shield(self._settle(id)) for id in ids))
+                        await asyncio.wait(settling := [self._settle(id) for id in ids])  # others share them
+                        await asyncio.gather(*settling)
                         return
                     await asyncio.sleep(_DENIAL_CHECK_S)
                     ids = [id for id in self._doubts.ids() if id in ids]
