@@ -18,11 +18,11 @@ from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import window_of
 from bucketlog.replica.log import Log
+from bucketlog.replica.replica import Replica
 from bucketlog.writer import doubts
 from bucketlog.writer.commit import Committer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
-from bucketlog_lab.store import Fault
 
 
 async def beside_a_combiner(world):
@@ -326,28 +326,9 @@ async def test_a_large_commit_that_a_rewind_overtakes_is_refused(count):
 # Real signals
 
 
-@pytest.fixture
-def signal_when_held(store):
-    """Has this thread run a handler once the store holds a request."""
-    before, senders = signal.getsignal(signal.SIGUSR1), []
-
-    def arrange(number):
-        def send():
-            store.wait_until_held()
-            signal.pthread_kill(threading.main_thread().ident, number)
-
-        senders.append(sender := threading.Thread(target=send))
-        sender.start()
-
-    yield arrange
-    for sender in senders:
-        sender.join()
-    signal.signal(signal.SIGUSR1, before)
-
-
 @pytest.mark.parametrize("ending", [KeyboardInterrupt, SystemExit])
 @pytest.mark.parametrize("form", [in_turn, gathered, grouped, "background"])
-def test_a_signal_that_ends_asyncio_run_names_the_write(store, url, tmp_path, signal_when_held, form, ending):
+def test_a_signal_that_ends_asyncio_run_names_the_write(url, tmp_path, monkeypatch, form, ending):
     async def main():
         async with aio.open(tmp_path) as db:
             if form == "background":
@@ -360,14 +341,20 @@ def test_a_signal_that_ends_asyncio_run_names_the_write(store, url, tmp_path, si
     def end(*_):
         raise ending
 
+    async def swap_and_signal(*arguments, swap=Replica.swap):
+        await swap(*arguments)
+        number = signal.SIGINT if ending is KeyboardInterrupt else signal.SIGUSR1
+        asyncio.get_running_loop().call_soon(signal.raise_signal, number)
+        await asyncio.Future()
+
     bucketlog.init(url, tmp_path)
-    store.set_faults([Fault("hold_reply", method="PUT", prefix=url.rpartition("/")[2] + "/head")])
-    store.add_fault(Fault("outage", method="GET", prefix=url.rpartition("/")[2] + "/head", skip=1))
-    signal.signal(signal.SIGUSR1, end)
-    signal_when_held(signal.SIGINT if ending is KeyboardInterrupt else signal.SIGUSR1)
-    with pytest.raises(ending) as ended:
-        asyncio.run(main())
-    store.clear_faults()
+    before = signal.signal(signal.SIGUSR1, end)
+    try:
+        with monkeypatch.context() as patch, pytest.raises(ending) as ended:
+            patch.setattr(Replica, "swap", swap_and_signal)
+            asyncio.run(main())
+    finally:
+        signal.signal(signal.SIGUSR1, before)
     [id] = write_ids(ended.value)
     with bucketlog.open(tmp_path) as db:
         assert db.outcome(id).saved
