@@ -1,13 +1,14 @@
 """A checkout whose folder is damaged, half copied or deleted loses no record, and shows none to others."""
 
 import io
+import os
 import shutil
 from contextlib import suppress
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
-from bucketlog import Error, JoinRefused
+from bucketlog import DiskError, Error, JoinRefused
 from bucketlog.api.database import checkout_of
 from bucketlog.local.state_file import Change, StateFile
 from bucketlog.replica.residence import note_whereabouts
@@ -114,3 +115,31 @@ async def test_a_gitignore_that_a_full_disk_left_empty_is_written_again(is_finis
         ignore.write_bytes(b"")
         await (b.open() if is_finished else b.join())
         assert ignore.read_text() == "*\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root")
+@virtual
+async def test_root_makes_no_file_in_another_users_checkout_that_its_owner_could_not_use():
+    with World(tuning=ON_REQUEST) as world:
+        a, b, folder = await two_checkouts(world)
+        await bulk_import(a.db, {"imported": 1})
+        for path in (paths := {folder, *folder.rglob("*")}):
+            os.chown(path, 50001, 50001)
+        for command in b.machine.new_node().join, b.machine.new_node().open:
+            with pytest.raises(DiskError, match="sudo -u '#50001'"):
+                await command()
+        assert {folder, *folder.rglob("*")} == paths
+        folder.chmod(0o2770)
+        umask = os.umask(0o007)
+        try:
+            assert await records((await world.start("b")).db) == await records(a.db)
+        finally:
+            os.umask(umask)
+
+
+@virtual
+async def test_damage_to_a_copys_first_position_is_repaired():
+    with World(tuning=ON_REQUEST) as world:
+        a, _, folder = await two_checkouts(world)
+        (log := folder / "state/log").write_bytes(log.read_bytes()[:200])
+        assert await records((await world.start("b")).db) == await records(a.db)

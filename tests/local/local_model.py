@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import sys
 
 from msgspec.structs import replace
 
@@ -178,3 +179,23 @@ def flip_bit(path, bit):
         byte = file.read(1)[0]
         file.seek(bit // 8)
         file.write(bytes([byte ^ 1 << bit % 8]))
+
+
+def run_stopping_at(module, line, work, meanwhile):
+    """False if the work has fewer lines."""
+    lines, was_stopped = itertools.count(), False
+
+    def trace(frame, event, _):
+        nonlocal was_stopped
+        if event == "line" and next(lines) == line:
+            was_stopped = True
+            meanwhile()
+        return trace if frame.f_code.co_filename == module.__file__ else None
+
+    before = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        work()
+    finally:
+        sys.settrace(before)
+    return was_stopped

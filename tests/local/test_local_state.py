@@ -47,7 +47,7 @@ def test_the_stamp_only_moves_forward_and_the_etag_belongs_to_the_position(tmp_p
     copy.append([log.commit({b"k": b"2"})], {}, Confirmation(log.position, "c", 1.0))
     assert copy.status() == CopyStatus(log.position, "c", 1.0)
     copy.distrust()
-    assert copy.status() == CopyStatus(log.position, "", None)
+    assert copy.status() == CopyStatus(log.position, "", None, is_diverged=True)
 
 
 @pytest.mark.parametrize("other_rounds", [3, 5, 7])

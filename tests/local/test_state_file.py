@@ -1,38 +1,17 @@
 """The state file's compare-and-swap, with one process stopped at each line in turn while another does its work."""
 
 import sqlite3
-import sys
 from contextlib import closing
 from itertools import count
 
 import pytest
-from local_model import Log, Machine, empty_copy, everything
+from local_model import Log, Machine, empty_copy, everything, run_stopping_at
 
 from bucketlog.errors import Corrupt
 from bucketlog.local import state_file
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.local.disk import try_lock
 from bucketlog.local.state_file import Change, StateFile
-
-
-def run_stopping_at(line, work, meanwhile):
-    """False if the work has fewer lines."""
-    lines, was_stopped = count(), False
-
-    def trace(frame, event, _):
-        nonlocal was_stopped
-        if event == "line" and next(lines) == line:
-            was_stopped = True
-            meanwhile()
-        return trace if frame.f_code.co_filename == state_file.__file__ else None
-
-    before = sys.gettrace()
-    sys.settrace(trace)
-    try:
-        work()
-    finally:
-        sys.settrace(before)
-    return was_stopped
 
 
 def increment(file):
@@ -73,7 +52,7 @@ def test_a_stop_at_any_line_holds_nobody_up_and_loses_nothing(tmp_path, work, ow
         if work is not create:
             create(other)
             increment(other)
-        if not run_stopping_at(line, lambda: work(stopped), lambda: (create(other), other_work(other))):  # noqa: B023
+        if not run_stopping_at(state_file, line, lambda: work(stopped), lambda: (create(other), other_work(other))):  # noqa: B023
             break
         increment(stopped)
         require_count(other.path, (work is not create) + own + others + 1)

@@ -24,7 +24,8 @@ from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
 from bucketlog.local import table_set as shelf
-from bucketlog.local.folder import Membership, UnappliedRounds
+from bucketlog.local.folder import Membership
+from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.protocol import (
     answers,
@@ -269,7 +270,7 @@ async def names_in_use(world):
             async with a.db.lease("deploy", wait=0):
                 pass
     await asyncio.sleep(30)
-    UnappliedRounds(folder := a.machine.path / ".bucketlog").add(10**6)
+    OwedRound(folder := a.machine.path / ".bucketlog").add(10**6)
     paths = {re.sub("[0-9a-f]{32}", "HEX", str(path.relative_to(folder))) for path in folder.rglob("*")}
     markers = {re.sub("[0-9a-f]+(?=-|$)", "N", key) for key in world.bucket.keys("census/")}
     return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout._access._note.name}

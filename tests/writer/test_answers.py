@@ -118,7 +118,7 @@ async def test_a_read_shows_the_write_though_another_process_catches_up_in_the_m
 @virtual
 async def test_readers_leave_the_folder_in_which_a_writer_is_about_to_note_its_round():
     async with behind(0, max_staleness=None) as (_, far):
-        (folder := far.machine.path / ".bucketlog/owed").mkdir()
+        (folder := far.machine.path / ".bucketlog/owed").mkdir(exist_ok=True)
         await far.run(far.db.get("k"))
         assert folder.exists()
 

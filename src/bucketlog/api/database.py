@@ -36,7 +36,7 @@ from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
-from bucketlog.errors import Corrupt, Diverged, InvalidInput, NotLive, Unavailable
+from bucketlog.errors import Corrupt, Diverged, HistoryGone, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
@@ -51,6 +51,7 @@ from bucketlog.protocol.documents import (
 )
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
 from bucketlog.tasks import Progress, call_on, run_all, stop
@@ -155,6 +156,13 @@ class AsyncDatabase(AsyncWrites):
                     f"{position.commit}. Check the number, or wait longer with a larger timeout."
                 )
             position = await checkout.wait_for_round(position.round, remaining_s)
+        if to is not None and position.commit > max(to, RECOVERY_GAP):
+            for lineage in (await checkout.head()).index.lineages:
+                if lineage.cause == "recover" and lineage.fork and lineage.fork.commit < to < lineage.commit:
+                    raise HistoryGone(
+                        f"Commit {to} will never arrive: a recovery went on from commit {lineage.fork.commit}",
+                        advice="Have its write made again.",
+                    )
         return Position.of(position)
 
     def follow(self) -> AsyncStream[Position]:
@@ -176,7 +184,7 @@ class AsyncDatabase(AsyncWrites):
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
-        held, ages = await checkout.read(lambda view: (view.status, Ages.of(checkout, view)), None)
+        held, ages = await checkout.read_as_is(lambda view: (view.status, Ages.of(checkout, view)))
         return Status(
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
@@ -481,15 +489,9 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.transfer.source import require_binary
 
         checkout = self._checkout
-        try:
-            if at is None and self._max_staleness:
-                await checkout.sync()
-            scan = await self.scan(prefix, at=at)
-        except Diverged:
-            if self._max_staleness is not None or at is not None:
-                raise
-            # The bucket has lost a write that this copy is waiting for. Export is the way out, so it does not wait.
-            scan = View(checkout.view(), checkout.note_damage).scan(prefix)
+        if at is None and self._max_staleness:
+            await checkout.sync()
+        scan = await self.scan(prefix, at=at)
 
         def write(stop: threading.Event) -> int:
             if isinstance(file, str | os.PathLike):

@@ -308,9 +308,13 @@ class BucketClient:
 
     def note_progress(self, key: str) -> None:
         if len(self._read_keys) > _REMEMBERED_KEYS:
-            self._read_keys.clear()
+            self.forget_progress()
         self.progress += key not in self._read_keys
         self._read_keys.add(key)
+
+    def forget_progress(self) -> None:
+        """Once a piece of work has ended, the same objects are progress for the next."""
+        self._read_keys.clear()
 
     async def is_stored(self, key: str, fetched: Fetched) -> bool:
         """Whether the server's own checksum shows that it holds these very bytes. False proves nothing."""

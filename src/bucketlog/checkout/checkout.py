@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
@@ -11,14 +11,15 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
-from bucketlog.errors import Conflict, Corrupt, DiskError, Error, NotRestored, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
+from bucketlog.local.disk import unusable
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.write_state import WriteState
+from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.log import Log
@@ -88,6 +89,8 @@ class Checkout:
         self._doubts = Doubts(folder)
         self._saved_by_host: Decision | None = None
         self._is_write_expected = False
+        self._is_following = self._is_tended = False
+        self._has_told_divergence = False
         self._is_closing = False
         self._is_closed = False
         self._background = Children()
@@ -169,9 +172,16 @@ class Checkout:
 
     def follow(self) -> None:
         """Keep up with the log until closed."""
-        if not self._poller.schedule.is_following and not self._is_closing:
+        if not self._is_following and not self._is_closing:
+            self._is_following = True
             self._committer.writer.machine.following_since = self.env.now()
             self._poller.follow()
+            self._start_tending()
+
+    def _start_tending(self) -> None:
+        """What a copy needs while rounds keep arriving. It sends no poll."""
+        if not self._is_tended:
+            self._is_tended = True
             self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
             self.in_background(fetch_announced(self._replica, self.client))
 
@@ -233,12 +243,13 @@ class Checkout:
         """The local copy, if it may answer without asking the bucket. Safe from any thread."""
         if self._replica.is_damaged:
             return None
-        owed, view = self._local.unapplied.highest(), self._local.view()
-        if view.position.round < max(owed, self._replica.known.round):
+        owed, view = self._local.owed.highest(), self._local.view()
+        if view.position.round < max(owed.round, self._replica.known.round):
             return None  # it lacks a write that some process of this checkout saved
-        if owed:
-            self._local.unapplied.forget_through(view.position.round)
         if max_staleness_s is None:
+            if view.status.is_diverged and not self._has_told_divergence:
+                self._has_told_divergence = True
+                logger.warning("This checkout has diverged: it may show records that no commit in the bucket holds.")
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None
 
@@ -261,6 +272,16 @@ class Checkout:
                 if was_idle:  # only now, or the poller would send a request of its own
                     self._poller.wake()
             return reader(view or self._local.view())
+
+        return await self.repairing(read_once)
+
+    async def read_as_is(self, reader: Callable[[LocalView], T]) -> T:
+        """To describe the copy, even one that may not answer for its records."""
+
+        async def read_once() -> T:
+            if self._replica.is_damaged:
+                await self.sync()
+            return reader(self._local.view())
 
         return await self.repairing(read_once)
 
@@ -306,7 +327,7 @@ class Checkout:
         """Save the request, or raise. Every later `read` shows the write, but `view` and `position` may be behind."""
         if saved := self._saved_by_host:
             self._saved_by_host = None
-            return await self._committer.adopt(saved, request)
+            return self._noted(await self._committer.adopt(saved, request))
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:
             borrowing_writes[write] = fences
@@ -315,7 +336,8 @@ class Checkout:
                 await self.require_home()
                 if self._access.is_doubted:
                     await self._access.require()
-                return await self._committer.commit(request, fences, timeout_s or self.timeout_s, large)
+                self._local.owed.prepare()
+                return self._noted(await self._committer.commit(request, fences, timeout_s or self.timeout_s, large))
         except OutcomeUnknown:
             if self.client.was_denied:
                 with suppress(DiskError):
@@ -323,6 +345,14 @@ class Checkout:
             raise
         finally:
             borrowing_writes.pop(write, None)
+
+    def _noted(self, saved: Decision) -> Decision:
+        """A write is called saved only once none of the checkout's processes can read past it."""
+        self._local.owed.add(saved.round)
+        with suppress(Corrupt, DiskError, Diverged, NotRestored):  # such a copy answers no read
+            if self._local.owed.is_unnoted and self.position.round < saved.round:
+                raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
+        return saved
 
     async def update(
         self,
@@ -357,7 +387,8 @@ class Checkout:
         if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
             with suppress(Unavailable):
                 await self._access.require()
-        return await self._committer.outcome(id, self.timeout_s)
+        decision = await self._committer.outcome(id, self.timeout_s)
+        return decision and self._noted(decision)
 
     async def take_over(self, write: WriteState) -> None:
         """Settle what another process sent for this one's next commit. If it was saved, that commit only says so."""
@@ -368,8 +399,9 @@ class Checkout:
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""
         give_up_at = math.inf if timeout_s is None else self.env.work_time() + timeout_s
-        self.follow()
-        with self._poller.watching():
+        if not self._is_closing:
+            self._start_tending()
+        with nullcontext() if self._is_closing else self._poller.following(), self._poller.watching():
             while (position := await self._sound_position()).round <= after and self.env.left_s(give_up_at):
                 await self._replica.changed.wait(None if timeout_s is None else self.env.left_s(give_up_at))
                 if self._poller.error:

@@ -18,6 +18,7 @@ from bucketlog.local.folder import (
     keep_private,
     make_folder,
     read_membership,
+    require_owner,
     set_folder_aside,
     write_membership,
 )
@@ -32,6 +33,7 @@ from bucketlog.tasks import Progress
 async def create_store(client: BucketClient, folder: Path) -> None:
     """Create `head`, only where the prefix shows no trace of a store."""
     env, url = client.env, client.bucket.url
+    require_owner(folder)
     with closing(LocalCopy(folder, env)) as local:
         if local.has_files():
             raise JoinRefused(f"{folder} is already a checkout, so no store was created. Use an empty folder.")
@@ -74,6 +76,7 @@ async def join_store(
     limit_bytes_per_s: float | None = None,
 ) -> Position:
     """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused."""
+    require_owner(folder)
     keep_private(folder)
     store_id = (await _bucket_position(client)).store_id
     try:
@@ -109,6 +112,7 @@ async def _join(
             checkout._access.doubt()
         if not is_member:
             write_membership(folder, Membership(joined.url, joined.store_id, True), env.random.randbytes(4).hex())
+            checkout._local.owed.restart()
             checkout._replica.is_joining = True
             position = await checkout.sync()
         if read_membership(folder) != (joined := replace(joined, url=client.bucket.url)):

@@ -3,13 +3,14 @@
 import logging
 import math
 from collections import Counter, deque
+from contextlib import suppress
 
 from msgspec import Struct
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import LeaseInfo, Status
 from bucketlog.checkout import LocalView
-from bucketlog.errors import Error
+from bucketlog.errors import Diverged, Error, Unavailable
 from bucketlog.history.events import Commit
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.listing import latest_failures, read_whole_ledger
@@ -67,10 +68,11 @@ class Activity(logging.Handler):
     async def picture(self) -> Picture:
         client = self._checkout.client
         failures, status = client.failures, await self._db.status()
-        open_leases = await self._checkout.read(count_leases, None)
+        open_leases = await self._checkout.read_as_is(count_leases)
         if status.problem:
             self._note(status.problem, client.time())
-            self._leases, self._leases_seen = await self._db.leases(offline=True), (-math.inf, {})
+            grants = await self._checkout.read_as_is(open_grants)
+            self._leases, self._leases_seen = [LeaseInfo.of(grant, None) for grant in grants], (-math.inf, {})
         else:
             try:
                 await self._read_commits(status.commit)
@@ -79,7 +81,7 @@ class Activity(logging.Handler):
                 self._note(str(error), client.time())
             if client.failures > failures:
                 self._note(f"A request failed{client.reason()}.", client.time())
-        unfinished, jobs = await self._checkout.read(self._read_jobs, None)
+        unfinished, jobs = await self._checkout.read_as_is(self._read_jobs)
         self._note_failed([*jobs, *await self._read_failures(status.commit)])
         errors = [Trouble(time, message) for message, time in reversed(self._errors.items())]
         return Picture(
@@ -126,7 +128,9 @@ class Activity(logging.Handler):
         if commit == seen_commit or now - seen_at < _FAILURES_EVERY_S:
             return []
         self._failures_seen, time = (now, commit), self._checkout.client.time()
-        return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
+        with suppress(Diverged, Unavailable):  # the status says so
+            return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
+        return []
 
     def _note_failed(self, jobs: list[Job]) -> None:
         now = self._checkout.client.time()

@@ -55,7 +55,6 @@ class Feed(reading.Resumable[Batch]):
 
     async def _follow(self) -> AsyncGenerator[Batch, None]:
         """It raises if it cannot start. From then on it waits out any outage."""
-        self._checkout.follow()
         if not self._is_placed:
             head = await self._checkout.head()
             reading.require_made(head, self._commit)

@@ -15,9 +15,10 @@ from bucketlog.local.compaction import Compactor
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
-from bucketlog.local.folder import FOLDER_NAME, UnappliedRounds, keep_checkout, make_folder, read_membership
+from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read_membership
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate, merge
+from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.table import Table
@@ -45,7 +46,7 @@ class LocalCopy:
         self.folder = folder.absolute()
         self.env = env
         self.files = Files(self.folder, env, store_id)
-        self.unapplied = UnappliedRounds(self.folder)
+        self.owed = OwedRound(self.folder)
         self._compactor = Compactor(self.files, self._state)
         self._database = self.files.database
         self._newest: tuple[CopyState, LocalView] | None = None
@@ -171,9 +172,10 @@ class LocalCopy:
         self.append([], {}, confirmation)
 
     def distrust(self) -> None:
-        """Forget the ETag and the stamp, so that nobody takes the copy for current without asking the bucket."""
-        while (state := self._database.state()) and (state.etag or state.boot_id):
-            if self._database.swap(state, replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0)):
+        """It has diverged. It says so, and has no ETag or stamp, until the bucket confirms it again."""
+        while (state := self._database.state()) and not state.is_diverged:
+            unconfirmed = replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0, is_diverged=True)
+            if self._database.swap(state, unconfirmed):
                 return
 
     def frames_after(self, round: int) -> list[Frame] | None:

@@ -1,4 +1,4 @@
-"""The `.bucketlog` folder, and the notes in it: which store it belongs to, and which saved rounds it still lacks."""
+"""The `.bucketlog` folder, and the note in it of which store it belongs to."""
 
 import os
 import stat
@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
-from bucketlog.local.disk import add_flag, disk_errors, entries, remove_flag, replace_file, sync
+from bucketlog.local.disk import Descriptor, disk_errors, entries, replace_file, sync
 
 FOLDER_NAME = ".bucketlog"
 WORKSPACE_VARIABLE = "BUCKETLOG_WORKSPACE"  # tells a job its runner's checkout
@@ -52,6 +52,7 @@ def open_folder(
             f"A join or init in {folder.parent} has never finished. Run `bucketlog join URL` there, "
             f"or remove {folder} if it was a mistake."
         )
+    require_owner(folder)
     keep_private(folder)
     return folder, membership
 
@@ -61,6 +62,20 @@ def shadow_outer_checkout(folder: Path) -> None:
     path = folder.parent
     if any((directory / FOLDER_NAME).is_dir() for directory in (*path.parents, *_runners_workspace(path))):
         make_folder(folder)
+
+
+def require_owner(folder: Path) -> None:
+    """Even a read makes files. Root may make them anywhere, and the folder's owner could then no longer use it."""
+    with suppress(OSError):  # where root can make no file, it does no harm
+        if os.geteuid() == 0 and (own := folder.stat()).st_uid != 0:
+            probe = Descriptor(path := folder / f".probe-{os.getpid()}", os.O_WRONLY | os.O_CREAT)
+            made = os.fstat(probe.number)  # some file systems give every file one owner
+            path.unlink(missing_ok=True)
+            if made.st_uid != own.st_uid and not (made.st_gid == own.st_gid and made.st_mode & stat.S_IWGRP):
+                raise DiskError(
+                    f"{folder} belongs to user {own.st_uid}, who could not use the files that root would make there",
+                    advice=f"Run this as that user, with `sudo -u '#{own.st_uid}'`, or give root the whole folder.",
+                )
 
 
 def keep_private(folder: Path) -> None:
@@ -141,35 +156,3 @@ def write_membership(folder: Path, membership: Membership, token: str) -> None:
         replace_file(folder / _NOTE_NAME, msgspec.json.encode(membership), token, durable=True)
     except OSError as error:
         raise DiskError(f"Cannot write to {folder}: {error}. Fix that, then run `bucketlog join` again.") from error
-
-
-class UnappliedRounds:
-    """Rounds that a process of this checkout has saved, and that the local copy did not have yet.
-
-    They keep its other processes from answering without that write. Each is an empty file, which a full disk can take.
-    """
-
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder / "owed"
-        self._name = str(self._folder)
-        self._highest = 0  # of this process's, whatever the disk does
-
-    def add(self, round: int) -> None:
-        add_flag(self._folder, str(round))
-        self._highest = max(self._highest, round)
-        with suppress(OSError):  # or a writer that is long behind would leave one for each write
-            for earlier in sorted(self._noted())[:-1]:
-                os.unlink(f"{self._name}/{earlier}")
-
-    def highest(self) -> int:
-        """Ask before taking a view, since a round is forgotten once it is applied. With none, it is one system call."""
-        return max([self._highest, *self._noted()])
-
-    def forget_through(self, round: int) -> None:
-        for noted in self._noted():
-            if noted <= round:
-                remove_flag(self._folder, str(noted))
-
-    def _noted(self) -> list[int]:
-        paths = entries(self._folder) if os.access(self._name, os.F_OK) else ()
-        return [int(path.name) for path in paths if path.name.isdecimal()]

@@ -31,6 +31,7 @@ class CopyStatus(Struct, frozen=True):
     confirmed_at: float | None  # the copy holds all that was saved before then; None unless stamped in this boot
     confirmed_wall: float = 0.0
     origins: Origins | None = None  # of the last head that was read
+    is_diverged: bool = False  # by the bucket's last answer
 
     def age_s(self, env: Environment) -> float:
         """Of its confirmation: infinite if it has none, or one from the future."""
@@ -56,6 +57,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     purged_round: int = 0  # and up to this one, nor does any other file
     history_round: int = 0  # how far they should reach: where the store's history begins
     origins: Origins | None = None
+    is_diverged: bool = False
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -63,7 +65,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
 
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
-        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall, self.origins)
+        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall, self.origins, self.is_diverged)
 
     def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "CopyState":
         """A copy that is behind the confirmed position learns nothing from it."""
@@ -77,6 +79,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             etag=confirmation.etag if takes_etag else self.etag,
             origins=(takes_etag and confirmation.origins) or self.origins,
             boot_id=boot_id,
+            is_diverged=False,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,
             confirmed_wall=confirmation.sent_wall if is_newest else self.confirmed_wall,
         )

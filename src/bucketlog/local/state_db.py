@@ -79,8 +79,11 @@ class StateDb:
         return self._file.contents()
 
     def restart(self, expected: CopyState | None, state: CopyState, added: Rounds, *, may_replace: bool) -> bool:
-        """A `swap` that forgets every round. With `may_replace`, a damaged file is replaced whole."""
-        if may_replace and self._file.install([_change(state, added, EVERY_ROUND)], self._is_damaged):
+        """A `swap` that forgets every round. With `may_replace`, a file with no sound position is replaced whole.
+
+        Otherwise damage to a first position would pass for a torn entry, and the copy for one that never had any.
+        """
+        if may_replace and self._file.install([_change(state, added, EVERY_ROUND)], self._lacks_position):
             return True
         return self.swap(expected, state, added, EVERY_ROUND)
 
@@ -88,12 +91,12 @@ class StateDb:
         for _ in self.rounds(0, EVERY_ROUND):
             pass
 
-    def _is_damaged(self) -> bool:
+    def _lacks_position(self) -> bool:
         self._file.close()  # what was read before it was damaged would hide that
         with suppress(Corrupt):
-            self.state()
+            state = self.state()
             self._file.writable()
-            return False
+            return state is None
         return True
 
     def state(self) -> CopyState | None:

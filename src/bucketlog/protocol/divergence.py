@@ -65,3 +65,10 @@ def has_same_records(held: Position, head: Head) -> bool:
 
 def other_history(held: Position) -> Diverged:
     return diverged(f"the bucket has a different history up to its commit, {held.commit}")
+
+
+def lost_write() -> Diverged:
+    return Diverged(
+        "The bucket has lost a write that this checkout saved, and the local copy lacks it too. Nothing was changed",
+        advice="Run `bucketlog recover` in a checkout that has it. To go on without it, remove `.bucketlog/owed`.",
+    )

@@ -39,9 +39,15 @@ class Finding(Struct, frozen=True):
 
 
 class HeadRead:
-    """`held` is the copy's position, if it has one. `seen` is the newest that this process has heard of."""
+    """`held` is the copy's position, if it has one. `seen` is the newest that this process has heard of.
 
-    def __init__(self, store_id: bytes, held: Position | None, seen: Position | None, *, is_damaged: bool) -> None:
+    `saved_round` is the newest that the checkout has saved, which its copy may lack.
+    """
+
+    def __init__(
+        self, store_id: bytes, held: Position | None, seen: Position | None, *, is_damaged: bool, saved_round: int = 0
+    ) -> None:
+        self._saved_round = saved_round
         self._store_id = store_id
         self._held = held
         self._seen = seen
@@ -99,3 +105,5 @@ class HeadRead:
         for earlier in self._held, self._seen:
             if earlier:
                 divergence.require_not_ahead(earlier, position)
+        if position.round < self._saved_round:
+            raise divergence.lost_write()

@@ -16,6 +16,6 @@ async def fetch_announced(replica: Replica, client: BucketClient) -> None:
         if seen == replica.known.round:
             await replica.changed.wait()
         frames, seen = [frame for frame in replica.latest if frame.round > seen], replica.known.round
-        with suppress(Error):
+        with suppress(Error, OSError):
             for key in (key for it in frames for key in it.announced() if client.time() - it.time < _NEWS_S):
                 await replica.catch_up.fetch_ahead(key, replica.store_id)

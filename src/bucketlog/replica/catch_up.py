@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
+from itertools import count
 
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, HistoryGone
@@ -128,8 +129,9 @@ class CatchUp:
     async def _require_own_digest(self) -> None:
         checking = asyncio.create_task(self._client.env.offload(partial(self._local.check, True, recount=False)))
         try:
+            beats = count()
             while not (await asyncio.wait([checking], timeout=_CHECK_BEAT_S))[0]:
-                self._client.progress += 1  # on a large copy it outlasts any timeout, but it is not a stall
+                self._client.note_progress(f"check {next(beats)}")  # on a large copy it outlasts any timeout
             checking.result()
         except Corrupt as error:
             finding = f"it is too old to compare with the log, and its records do not match its own digest ({error})"

@@ -39,6 +39,7 @@ class Poller:
         self._asked: asyncio.Future[bool] | None = None  # the end of the next poll
         self._wants_whole = False
         self._wholes = 0  # under way
+        self._followers = 0
         self._took_s = 0.0, 0.0  # the last two polls
 
     # Demands
@@ -63,12 +64,25 @@ class Poller:
         self._wake()
 
     def follow(self) -> None:
-        self.schedule.follow(self._env.now())
-        self._wake()
+        self._followers += 1
+        if not self.schedule.is_following:
+            self.schedule.follow(self._env.now())
+            self._wake()
 
     def unfollow(self) -> None:
         self.schedule.is_following = False
         self._woken.set()
+
+    @contextmanager
+    def following(self) -> Iterator[None]:
+        """For a call that waits on the log, in a process that may follow it at no other time."""
+        self.follow()
+        try:
+            yield
+        finally:
+            self._followers -= 1
+            if not self._followers:
+                self.unfollow()
 
     @property
     def download_s(self) -> float:

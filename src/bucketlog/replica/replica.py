@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, Stored, Unknown
-from bucketlog.errors import Corrupt, DiskError, Diverged, Error, NotRestored, Unavailable
+from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
+from bucketlog.local.disk import unusable
 from bucketlog.local.folder import read_membership, write_membership
+from bucketlog.local.owed import Owed
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
@@ -22,6 +24,7 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.residence import Residence, find_moved
+from bucketlog.replica.rounds import list_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Signal
@@ -80,16 +83,20 @@ class Replica:
                     answer = await self._read_whole()
         except Unavailable:
             return False
+        except OSError as error:  # a thread or a module may have found no spare descriptor
+            raise unusable(self._local.folder, error.strerror or error) from error
         except Corrupt as error:
             if was_damaged or isinstance(error, DamagedObject):
                 raise
             logger.warning("%s. It will be repaired from the bucket.", error.problem)
             self.note_damage()
             return False
-        except Diverged:
+        except Diverged as error:
             self.known = self.known.distrusted()
-            with suppress(Corrupt):
+            with suppress(Corrupt, DiskError):
                 self._local.distrust()
+                if (held := self._local.status()) and held.position.round < self._local.owed.highest().round:
+                    raise divergence.lost_write() from error  # an export, the usual advice, would be refused
             raise
         if isinstance(answer, Unknown):
             self._client.note_failure("read head", answer)
@@ -101,8 +108,8 @@ class Replica:
         if news is None or (news.header.position.round, news.sent_at) <= (self.known.round, self.known.confirmed_at):
             return
         self.lacks_news = True
-        with suppress(Error):
-            if (held := self._status()) is None:
+        with suppress(Error, OSError):
+            if (held := self._status()) is None or held.is_diverged:
                 return
             is_outdated = news.heard_at < (held.confirmed_at or -math.inf)  # if it is ahead, the bucket went back
             if is_outdated or held.position.round > news.header.position.round:
@@ -131,7 +138,7 @@ class Replica:
                 return reply
             except (Corrupt, DiskError, Diverged) as error:
                 logger.warning("a saved round could not be applied here: %s", error)
-        self._local.unapplied.add(frame.round)
+        self._local.owed.add(frame.round, frame.chain)
         return reply
 
     async def relocate(self, bucket: Bucket) -> None:
@@ -149,11 +156,14 @@ class Replica:
     def _begin_read(self) -> tuple[HeadRead, CopyStatus | None]:
         held, seen = self._status(), self.known.header
         positions = held.position if held else None, seen.position if seen else None
-        return HeadRead(self.store_id, *positions, is_damaged=self.is_damaged), held
+        saved_round = self._local.owed.highest().round
+        return HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, saved_round=saved_round), held
 
     def _etag_of(self, held: CopyStatus | None) -> str | None:
         """A 304 says nothing about the head, so it will do only if the copy is at the one that is in memory."""
-        return held.etag if held and held.etag and held.etag == self.known.etag and not self.is_damaged else None
+        if held is None or self.is_damaged or held.position.round < self._local.owed.highest().round:
+            return None
+        return held.etag if held.etag and held.etag == self.known.etag else None
 
     async def _read_whole(self) -> Answer | Unknown:
         (read, held), in_hand = self._begin_read(), self.known.head
@@ -195,6 +205,8 @@ class Replica:
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
         try:
+            if held and held.position.round < (owed := self._local.owed.highest()).round and owed.chain:
+                await self._require_owed(found, owed)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
             elif found.step is Step.CATCH_UP and held:
@@ -206,6 +218,15 @@ class Replica:
                 self.is_joining = self.is_damaged = False
         finally:
             self.applying -= 1
+
+    async def _require_owed(self, found: Finding, owed: Owed) -> None:
+        """A bucket that was rolled back may have given the round's number to another."""
+        frames = [frame for frame in found.frames if frame.round == owed.round]
+        if found.head and not frames:
+            with suppress(HistoryGone):
+                frames = await list_rounds(self.objects, found.head, owed.round - 1, owed.round)
+        if frames and owed.is_contradicted_by(frames[0].chain):
+            raise divergence.lost_write()
 
     def _status(self) -> CopyStatus | None:
         try:

@@ -55,6 +55,7 @@ async def restore(
             raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
         if confirmation:
             local.confirm(confirmation)
+    client.forget_progress()
     await offload(stage.release_downloads)
     del stage  # which pins the files that it replaced
     await offload(local.sweep)
@@ -136,7 +137,7 @@ class _Download:
     async def _lane(self) -> None:
         for ref in self._queue:
             await self._obtain(ref)
-            self._client.progress += 1
+            self._client.note_progress(ref.key)  # once, though each try finds it again
             self._done_bytes += ref.size
             self._progress(self._done_bytes, self._total_bytes)
             await self._env.offload(partial(self._stage.sync, ref))
@@ -145,7 +146,7 @@ class _Download:
         adopt = partial(self._stage.adopt, ref)
         if await self._env.offload(adopt):
             return
-        await self._pace(ref.size)
+        await self._pace(ref)
 
         async def download() -> None:
             if not await self._env.offload(adopt):  # another process may have just fetched it
@@ -155,10 +156,10 @@ class _Download:
 
         await download_once(self._client, self._stage.claims, ref.checksum.hex(), _CLAIM_SILENCE_S, download)
 
-    async def _pace(self, size: int) -> None:
+    async def _pace(self, ref: PartRef) -> None:
         if self._limit_bytes_per_s:
             start_at = max(self._next_start_at, self._env.now())
-            self._next_start_at = start_at + size / self._limit_bytes_per_s
+            self._next_start_at = start_at + ref.size / self._limit_bytes_per_s
             while (wait_s := start_at - self._env.now()) > 1e-3:
                 await asyncio.sleep(min(wait_s, 1.0))
-                self._client.progress += 1  # waiting by choice is not a stall
+                self._client.note_progress(f"{ref.key} in {wait_s:.0f} s")  # waiting by choice is not a stall

@@ -57,6 +57,6 @@ async def keep_compact(
             await env.offload(partial(local.compact, quick=is_unfinished, aside_from=worth_a_worker()))
         except Corrupt as error:
             note_damage(error)
-        except Error as error:
+        except (Error, OSError) as error:  # a thread or a module may have found no spare descriptor
             logger.warning("could not compact the local copy: %s", error)
             await asyncio.sleep(_RETRY_S)

@@ -90,7 +90,7 @@ class Asker:
             return
         waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
         if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:
-            self._local.unapplied.add(answer.round)
+            self._local.owed.add(answer.round)
             for ruling in rulings:
                 waiting[ruling.id].written = ruling.written.copy
                 waiting[ruling.id].decide(answer.decision(ruling))

@@ -38,7 +38,7 @@ from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
-from bucketlog.local.folder import UnappliedRounds
+from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
 from bucketlog.protocol import names
@@ -628,8 +628,8 @@ def a_sealed_name_is_believed_without_its_tag(open, seal, name):
         return seal._cipher.encrypt(_nonce(stem), sealed, None)[:-16]  # the cipher is its own inverse
 
 
-@plant(UnappliedRounds, "add", breaks=["went backwards"], needs=["burst", "get", "full link"])
-def reads_do_not_wait_for_an_answered_write(add, unapplied, round):
+@plant(OwedRound, "add", breaks=["went backwards"], needs=["burst", "get", "full link"])
+def reads_do_not_wait_for_an_answered_write(add, owed, round, chain=b""):
     pass
 
 

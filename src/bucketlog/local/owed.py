@@ -1,0 +1,92 @@
+"""The newest round that a process of a checkout has saved. No process there may answer from a copy that lacks it."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from bucketlog.local.disk import disk_errors, entries
+
+_CHAIN_BYTES: Final = 8
+
+
+class Owed(NamedTuple):
+    round: int = 0
+    chain: str = ""  # the start of it, in hex, if the writer knew it
+    path: str = ""
+
+    def is_contradicted_by(self, chain: bytes) -> bool:
+        return not chain.hex().startswith(self.chain)
+
+
+class OwedRound:
+    """It is the name of one empty file, apart from the copy's state, which a full disk or damage can hold back.
+
+    A rename takes no room, and fails if another process has renamed the file first. So the round only grows, and while
+    the name that was last seen exists, nothing has changed.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder / "owed"
+        self._name = str(self.folder)
+        self._seen = Owed()  # when it was the only file
+        self._own = Owed()  # whatever the disk does
+        self.is_unnoted = False  # other processes could not be told of this one's last round
+
+    def highest(self) -> Owed:
+        """Ask before taking a view. Unless it has changed, this is one system call."""
+        if not ((seen := self._seen).path and os.access(seen.path, os.F_OK)):
+            with disk_errors(self.folder):
+                seen = self._look() if os.access(self._name, os.F_OK) else Owed()
+        return seen if seen.round >= self._own.round else self._own
+
+    def prepare(self) -> None:
+        """Before a write is sent, since afterwards there may be no room for a new file."""
+        with disk_errors(self.folder), suppress(FileNotFoundError):  # a deleted checkout answers no read
+            if not (self._seen.path and os.access(self._seen.path, os.F_OK)):
+                self._file()
+
+    def add(self, round: int, chain: bytes = b"") -> None:
+        if round <= self._own.round and not self.is_unnoted:
+            return
+        start = chain[:_CHAIN_BYTES].hex()
+        new = self._own = max(self._own, Owed(round, start, f"{self._name}/{round}-{start}".removesuffix("-")))
+        try:
+            old = self._seen if self._seen.path else self._file()
+            while old.round < new.round:
+                try:
+                    os.rename(old.path, new.path)
+                    old = self._seen = new
+                except FileNotFoundError:
+                    old = self._file()
+            self.is_unnoted = False
+        except OSError:
+            self.is_unnoted = True
+
+    def restart(self) -> None:
+        """For a folder that is about to be given its first copy."""
+        with disk_errors(self.folder):
+            for owed in self._noted():
+                os.unlink(owed.path)
+            self._file()
+
+    def _file(self) -> Owed:
+        while not (found := self._look()).path:
+            self.folder.mkdir(exist_ok=True)
+            (self.folder / f"0-{os.urandom(_CHAIN_BYTES).hex()}").touch()  # a name must never come back
+        return found
+
+    def _look(self) -> Owed:
+        self._seen = Owed()
+        while len(noted := self._noted()) > 1:  # earlier releases left several, and so may two first writers
+            try:
+                with suppress(FileNotFoundError):
+                    os.unlink(noted[0].path)
+            except OSError:
+                return noted[-1]
+        seen = self._seen = noted[0] if noted else Owed()
+        return seen
+
+    def _noted(self) -> list[Owed]:
+        names = [(path.name.partition("-"), str(path)) for path in entries(self.folder)]
+        return sorted(Owed(int(round), chain, path) for (round, _, chain), path in names if round.isdecimal())
