@@ -2,8 +2,10 @@
 
 import io
 import os
+import re
 import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
@@ -143,3 +145,15 @@ async def test_damage_to_a_copys_first_position_is_repaired():
         a, _, folder = await two_checkouts(world)
         (log := folder / "state/log").write_bytes(log.read_bytes()[:200])
         assert await records((await world.start("b")).db) == await records(a.db)
+
+
+@pytest.mark.skipif(not Path("/proc/locks").exists(), reason="it reads Linux's /proc")
+@virtual
+async def test_an_open_checkout_holds_no_lock_or_mapping_that_copying_it_could_undo():
+    """Closing any descriptor of a file ends the process's POSIX locks on it."""
+    with World() as world:
+        a = await world.start("a")
+        await a.db.put("k", 1), await a.db.get("k")
+        assert str(a.machine.path) not in Path("/proc/self/maps").read_text()
+        inodes = "|".join(str(path.stat().st_ino) for path in a.machine.path.rglob("*"))
+        assert not re.search(rf"POSIX .* {os.getpid()} \w+:\w+:({inodes}) ", Path("/proc/locks").read_text())

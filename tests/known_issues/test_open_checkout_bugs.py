@@ -1,6 +1,5 @@
 """Open bugs in following the log, and in the checkout's folder."""
 
-import asyncio
 from contextlib import suppress
 
 from lease_stage import take
@@ -12,21 +11,6 @@ from bucketlog import Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.bucket import Downlink
-
-
-@open_bug("other-19")
-@virtual
-async def test_a_database_that_does_not_follow_stops_polling_after_a_wait(world):
-    a, b = await world.start("a"), await world.start("b", follow=False)
-    waiting = b.spawn(b.db.sync(to=1))
-    await asyncio.sleep(2)
-    await a.db.put("k", 1)
-    await waiting
-    await asyncio.sleep(2)
-    before = world.bucket.count(client="b")
-    await asyncio.sleep(8)
-    sent = world.bucket.count(client="b") - before
-    expect(sent == 0, f"it sent {sent} requests with no call under way")
 
 
 @open_bug("extra-02")

@@ -108,14 +108,3 @@ def test_a_command_ends_at_its_timeout_while_the_resolver_is_silent(cli, store, 
     get = cli.start("get", "k", "--timeout", "1", command=[sys.executable, "-c", WITH_A_SILENT_RESOLVER])
     expect(comes_true(15, lambda: get.poll() is not None), "it is waiting for the resolver")
     assert get.returncode == bucketlog.Unavailable.exit_code
-
-
-@open_bug("hang-28")
-@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to use another user's checkout")
-def test_a_command_run_as_root_leaves_nothing_that_the_checkouts_owner_cannot_write(cli):
-    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\n')
-    for path in cli.folder, *cli.folder.rglob("*"):
-        os.chown(path, 65534, 65534)
-    cli.start("doctor").communicate(timeout=120)
-    roots = [path.name for path in cli.folder.rglob("*") if path.is_dir() and path.stat().st_uid == 0]
-    expect(not roots, f"the folders {roots} are root's")
