@@ -115,7 +115,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | keys after access denied | open |
 | [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | until idle after a rewind | open |
-| [hang-28](bug-hang-28-root-in-a-checkout.md) | root in a checkout | open |
+| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root in a checkout | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | timeouts overrun | open |
 | [other-01](bug-other-01-starved-transactions.md) | starved transactions | open |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
@@ -126,7 +126,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
 | [other-12](bug-other-12-behind-after-recover.md) | behind after recover | open |
 | [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
-| [other-19](bug-other-19-polling-without-follow.md) | polling without follow | open |
+| [other-19](bug-other-19-polling-goes-on.md) | polling without follow | fixed |
 | [other-22](bug-other-22-profile-with-environment-source.md) | profile with environment source | open |
 | [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys reported late | open |
 | [other-25](bug-other-25-new-traits.md) | new traits | open |

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import io
+import shutil
 from contextlib import aclosing
 from unittest import mock
 
@@ -174,7 +175,7 @@ async def test_verify_does_not_call_a_bucket_corrupt_because_reads_fail(fault):
 
 
 @virtual
-async def test_a_checkout_that_awaits_a_write_which_the_bucket_lost_refuses_reads_but_exports():
+async def test_a_checkout_that_awaits_a_write_which_the_bucket_lost_exports_only_once_told_to_go_without():
     with World() as world:
         a = await world.start("a", follow=False)
         backup = dict(world.bucket.objects)
@@ -190,6 +191,9 @@ async def test_a_checkout_that_awaits_a_write_which_the_bucket_lost_refuses_read
         offline, exported = await world.start("a", max_staleness=None, follow=False), io.BytesIO()
         with pytest.raises(Diverged):
             await offline.db.get("lost")
+        with pytest.raises(Diverged, match="owed"):
+            await offline.db.export(exported)
+        shutil.rmtree(a.machine.path / ".bucketlog/owed")
         assert (await offline.db.export(exported)).records == 1
         assert b"kept" in exported.getvalue()
 
