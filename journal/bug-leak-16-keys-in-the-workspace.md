@@ -1,13 +1,15 @@
-# leak-16: keys in the workspace
+# leak-16: with no home folder, a role's keys were written into the workspace
 
-State: open
+State: fixed
 
-Found by: the `connector` tester, a model.
+**Found by** the `connector` tester, a model.
 
-Showed: For a user with no home folder, a role's keys are written under `~/` inside the current folder.
+**Showed.** They were under a folder named `~`.
 
-Cause: `bucket/ask_botocore.py` uses the path of the keys' cache even if `~` could not be expanded.
+**Cause.** The cache's path was used even if `~` could not be expanded.
 
-No fix has been made. Meanwhile: Set `HOME`.
+**Fix.** There is then no such cache.
 
-Test: `test_a_user_with_no_home_has_no_keys_written_into_the_workspace`, in `tests/known_issues/`, expected to fail.
+**Cost.** None known.
+
+**Test.** `test_a_user_with_no_home_has_no_keys_written_into_the_workspace`.

@@ -1,13 +1,15 @@
-# leak-17: proxy password
+# leak-17: an error printed part of the proxy's password
 
-State: open
+State: fixed
 
-Found by: the `connector` tester, a model.
+**Found by** the `connector` tester, a model.
 
-Showed: An error can print a proxy's password that holds `#`.
+**Showed.** A password that ends in `#` was shown, but for that character.
 
-Cause: `bucket/ask_botocore.py` quotes botocore's error, which quotes the address that it could not parse.
+**Cause.** botocore's error quotes an address that it cannot parse.
 
-No fix has been made. Meanwhile: Percent-encode it in `HTTP_PROXY`.
+**Fix.** Errors about the proxy, and those that botocore only passes on, are not quoted.
 
-Test: `test_no_message_shows_the_proxys_password`, in `tests/known_issues/`, expected to fail.
+**Cost.** None known.
+
+**Test.** `test_no_message_shows_the_proxys_password`.

@@ -14,6 +14,8 @@ from bucketlog_lab.store import SECRET_KEY, LocalStore
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
 from bucketlog_lab.store.settings import client_environ
 
+pytest_plugins = ["bucket.aws_settings"]
+
 AMBIENT_PREFIXES = ("AWS_", "BUCKETLOG_", "BOTO_")
 PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy")
 # Tests whose paths start so make up `-m quick`, which should stay under a minute on two cores.

@@ -180,6 +180,29 @@ async def test_it_waits_for_live_holders_and_not_for_dead_ones():
         assert (await db.upgrade()).holders == [] and 20 < true_time() - began_at < 35
 
 
+@pytest.mark.parametrize(
+    "method, prefix, stalls_holders, seconds", [("GET", "head", False, 45), (None, "", True, 28), ("PUT", "", True, 28)]
+)
+@virtual
+async def test_trouble_with_the_bucket_does_not_make_a_live_holder_look_dead(method, prefix, stalls_holders, seconds):
+    async with released() as (world, _):
+        node, holders = await world.start("checkout"), OldHolders(world)
+        upgrading = node.spawn(node.db.upgrade())
+        await asyncio.sleep(14.5)
+        world.bucket.inject("slow_down", method, prefix)
+        for task in holders.tasks if stalls_holders else ():
+            task.cancel()
+        await asyncio.sleep(seconds)
+        world.bucket.heal()
+        await asyncio.sleep(5)
+        holders = OldHolders(world) if stalls_holders else holders
+        await asyncio.sleep(60)
+        assert head_of(world).format == 1 and not upgrading.done()
+        for task in holders.tasks:
+            task.cancel()
+        await upgrading
+
+
 @virtual
 async def test_forced_it_stops_the_holders_and_their_work_passes_on_after_a_ttl():
     async with released() as (world, _):

@@ -16,6 +16,7 @@ _NONE_FOUND = (
 )
 _TRANSIENT = (exceptions.ConnectionError, exceptions.HTTPClientError, exceptions.CredentialRetrievalError)
 _CACHED_PROVIDERS = "assume-role", "assume-role-with-web-identity", "sso"
+_CACHE_FOLDER = os.path.expanduser("~/.aws/cli/cache")
 _METADATA_TRIES = "3"
 _STAMP = "BucketlogIdentity"
 
@@ -27,7 +28,7 @@ class _Cache(JSONFileCache):  # type: ignore[misc]
     """
 
     def __init__(self, identity: str, is_trusted: Callable[[object], bool]) -> None:
-        super().__init__(os.path.expanduser("~/.aws/cli/cache"))
+        super().__init__(_CACHE_FOLDER)
         self._identity, self._is_trusted = identity, is_trusted
 
     def __contains__(self, key: str) -> bool:
@@ -45,10 +46,16 @@ class _Intercepted(BaseException):
 
 
 def look_up(
-    bucket: str, region: str | None, wants_settings: bool, wants_keys: bool, were_rejected: bool, identity: str
+    bucket: str,
+    region: str | None,
+    wants_settings: bool,
+    wants_keys: bool,
+    were_rejected: bool,
+    identity: str,
+    profile: str | None,
 ) -> object:
     found: dict[str, object] = {}
-    session = botocore.session.Session()
+    session = botocore.session.Session(profile=profile)
     if os.environ.get("AWS_REGION"):  # the CLI reads this variable, but botocore does not
         session.set_config_variable("region", os.environ["AWS_REGION"])
     try:
@@ -90,7 +97,7 @@ def _keys(session: Any, were_rejected: bool, identity: str) -> dict[str, object]
 
     if "metadata_service_num_attempts" not in session.get_scoped_config():  # one miss would look like no credentials
         os.environ.setdefault("AWS_METADATA_SERVICE_NUM_ATTEMPTS", _METADATA_TRIES)
-    for name in _CACHED_PROVIDERS:
+    for name in _CACHED_PROVIDERS if os.path.isabs(_CACHE_FOLDER) else ():  # with no home, it would be made here
         session.get_component("credential_provider").get_provider(name).cache = _Cache(identity, is_trusted)
     found = session.get_credentials()
     if found is None:
@@ -116,6 +123,9 @@ def _explain(error: Exception) -> str:
         return f"the {error.kwargs['provider']} provider failed; `aws sts get-caller-identity` shows why"
     if isinstance(error, EOFError):
         return "the profile needs an MFA code, and there is no terminal; run one command at a terminal first"
+    if isinstance(error, exceptions.ProxyConnectionError) or type(error) is exceptions.HTTPClientError:
+        # Its text quotes the proxy's address, whose password is masked only if that parses.
+        return "a request for keys could not be sent; check HTTP_PROXY and HTTPS_PROXY, and escape any password in them"
     if isinstance(error, exceptions.BotoCoreError | exceptions.ClientError):
         return str(error)
     return f"a setting or the answer of a source is unusable ({type(error).__name__})"

@@ -5,6 +5,7 @@ import copy
 import math
 import os
 import re
+import shlex
 import subprocess
 import sys
 from collections.abc import Callable, Mapping
@@ -19,6 +20,7 @@ from bucketlog.bucket.identity import identity_digest
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.role_cache import RoleCache
 from bucketlog.bucket.settings import (
+    NAMED_PROFILE,
     Settings,
     parse_endpoint,
     plain_credential_process,
@@ -85,7 +87,7 @@ class Resolver:
         self._unix_time = time
         self.settings: Settings | None = None
         self._named_region: str | None = None
-        self._held = _from_variables(environ)
+        self._held = None if NAMED_PROFILE in environ else _from_variables(environ)
         self.renewable = self._held is None
         self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
         self._were_rejected = False
@@ -200,6 +202,7 @@ class Resolver:
     async def _ask_botocore(self, *question: object) -> _Found:
         """In a child, which takes its memory with it and can be stopped if it hangs."""
         script = os.path.join(os.path.dirname(__file__), "ask_botocore.py")
+        question += (self._environ.get(NAMED_PROFILE),)
         command = [sys.executable, "-P", script, msgspec.json.encode(question).decode()]
         try:
             return msgspec.json.decode(await self._output_of(command, with_python_path(self._environ)), type=_Found)
@@ -209,8 +212,6 @@ class Resolver:
 
     async def _ask_program(self, command: str) -> _Found:
         """Nothing that it prints is quoted, since that may hold a secret."""
-        import shlex
-
         try:
             output = await self._output_of(shlex.split(command), self._environ, subprocess.DEVNULL)
             keys = msgspec.json.decode(output, type=_ProgramKeys)

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
-from bucketlog.bucket.settings import FILES, aws_path, read_file
+from bucketlog.bucket.settings import FILES, NAMED_PROFILE, aws_path, read_file
 from bucketlog.errors import InvalidInput
 
 _LOGIN_FILES = (
@@ -41,7 +41,7 @@ def identity_digest(environ: Mapping[str, str]) -> str:
 
 
 def _counts(name: str) -> bool:
-    is_named = name in ("HOME", "REQUESTS_CA_BUNDLE") or name.lower().endswith("_proxy")
+    is_named = name in ("HOME", "REQUESTS_CA_BUNDLE", NAMED_PROFILE) or name.lower().endswith("_proxy")
     return is_named or name.startswith(("AWS_", "BOTO_", "SSL_CERT_"))
 
 

@@ -38,6 +38,7 @@ from bucketlog.bucket.settings import (
     parse_location,
     proxy_for,
     server_name,
+    with_profile,
 )
 from bucketlog.bucket.signing import signed_head
 from bucketlog.bucket.timekeeping import BucketClock
@@ -54,7 +55,6 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
-_BEATS_A_PROFILE = "AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|(SESSION|SECURITY)_TOKEN|ENDPOINT_URL.*|(DEFAULT_)?REGION)"
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -100,13 +100,10 @@ class S3Bucket:
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "S3Bucket":
         if (url, endpoint, profile) == (self.url, None, None):
             return self.twin()
-        environ = dict(self._environ)
-        if profile is not None:  # variables would beat it
-            environ = {name: value for name, value in environ.items() if not re.fullmatch(_BEATS_A_PROFILE, name)}
-            environ["AWS_PROFILE"] = profile
+        environ = dict(self._environ) if profile is None else with_profile(self._environ, profile)
         if endpoint is not None:
             parse_endpoint(endpoint, "The endpoint")
-            environ["AWS_ENDPOINT_URL_S3"] = endpoint
+            environ |= {"AWS_ENDPOINT_URL_S3": endpoint, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false"}
         other = S3Bucket(url, self._env, environ)
         other.traits.origin = self.traits
         if environ == self._environ and other.location.bucket == self.location.bucket:

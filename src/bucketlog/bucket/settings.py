@@ -6,7 +6,9 @@ Only the plainest settings are read here, which spares a command the import of b
 import binascii
 import os
 import re
+import shlex
 from collections.abc import Mapping
+from contextlib import suppress
 from urllib.parse import unquote, urlsplit
 
 from msgspec import Struct
@@ -21,6 +23,8 @@ _PLAIN_SETTING = r"region|endpoint_url|ca_bundle|output|cli_\w+|aws_(access_key_
 _CREDENTIAL_SETTING = r"(role|sso|credential|login|web_identity|mfa)_\w+|source_profile|external_id|duration_seconds"
 _UNUSUAL_VARIABLES = ("AWS_USE_", "AWS_IGNORE_", "AWS_S3_", "AWS_DEFAULTS_MODE", "AWS_DEFAULT_PROFILE", "AWS_DATA_PATH")
 FILES = {"config": "AWS_CONFIG_FILE", "credentials": "AWS_SHARED_CREDENTIALS_FILE"}
+NAMED_PROFILE = "BUCKETLOG_NAMED_PROFILE"  # as by `--profile`, so it beats the keys and the role in variables
+_BEATS_A_PROFILE = "AWS_(DEFAULT_PROFILE|ENDPOINT_URL.*|(DEFAULT_)?REGION)"
 
 
 class Location(Struct, frozen=True):
@@ -84,6 +88,12 @@ def parse_location(url: str) -> Location:
     return Location(bucket, f"{prefix}/" if prefix else "")
 
 
+def with_profile(environ: Mapping[str, str], profile: str) -> dict[str, str]:
+    """The keys in variables stay, since the profile may name them as its source."""
+    kept = {name: value for name, value in environ.items() if not re.fullmatch(_BEATS_A_PROFILE, name)}
+    return kept | {"AWS_PROFILE": profile, NAMED_PROFILE: profile}
+
+
 def plain_settings(environ: Mapping[str, str], bucket: str, region: str | None) -> Settings | None:
     """None if botocore must decide. Variables beat the profile, and the `region` that a bucket named beats both."""
     profile = _plain_profile(environ)
@@ -144,19 +154,21 @@ def is_region(text: str) -> bool:
 
 
 def custom_endpoint(environ: Mapping[str, str]) -> Endpoint | None:
-    """The server that a variable or the profile names in place of AWS."""
+    """The server that a variable or the profile names in place of AWS, in the AWS tools' order of precedence."""
+    profile, ignore = _profile(environ), "ignore_configured_endpoint_urls"
+    if environ.get(f"AWS_{ignore.upper()}", profile.get(ignore, "")).lower() == "true":
+        return None
     if custom := endpoint_variable(environ):
         return custom
-    url = (_plain_profile(environ) or {}).get("endpoint_url")
+    for_s3 = _section(environ, ["services", profile["services"]]).get("s3", "") if "services" in profile else ""
+    urls = re.findall(r"^\s*endpoint_url\s*=\s*(\S+)", for_s3, re.MULTILINE)
+    url = urls[-1] if urls else profile.get("endpoint_url")
     return parse_endpoint(url, "The profile's endpoint_url") if url else None
 
 
 def server_name(environ: Mapping[str, str]) -> str:
-    """What selects the server, without asking botocore: its address, a profile's name, or nothing for AWS."""
-    if custom := custom_endpoint(environ):
-        return custom.origin + custom.path
-    profile = _plain_profile(environ)
-    return f"the server of profile {_profile_name(environ)}" if profile is None or "services" in profile else ""
+    """Its address, or nothing for AWS. A profile's name would not do: on another machine it may mean another server."""
+    return custom.origin + custom.path if (custom := custom_endpoint(environ)) else ""
 
 
 def endpoint_variable(environ: Mapping[str, str]) -> Endpoint | None:
@@ -181,18 +193,29 @@ def parse_endpoint(url: str, source: str) -> Endpoint:
 
 
 def _profile_name(environ: Mapping[str, str]) -> str:
-    return environ.get("AWS_PROFILE") or "default"
+    return environ.get("AWS_DEFAULT_PROFILE") or environ.get("AWS_PROFILE") or "default"
+
+
+def _section(environ: Mapping[str, str], *titles: list[str]) -> dict[str, str]:
+    """The config file's last that has one of the titles, whose words may be quoted."""
+    for title, settings in reversed(read_file(environ, "config").items()):
+        with suppress(ValueError):
+            if shlex.split(title) in titles:
+                return settings
+    return {}
+
+
+def _profile(environ: Mapping[str, str]) -> dict[str, str]:
+    """Its settings in both files."""
+    name = _profile_name(environ)
+    configured = _section(environ, ["profile", name], *[["default"]] * (name == "default"))
+    return configured | read_file(environ, "credentials").get(name, {})
 
 
 def _plain_profile(environ: Mapping[str, str]) -> dict[str, str] | None:
-    """The profile's settings in both files. None if botocore might read a variable or a section's name otherwise."""
-    config, name = read_file(environ, "config"), _profile_name(environ)
-    is_plain = all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in config)
-    if not is_plain or any(variable.startswith(_UNUSUAL_VARIABLES) for variable in environ):
-        return None
-    titles = (f"profile {name}", "default") if name == "default" else (f"profile {name}",)
-    configured = next((config[title] for title in reversed(config) if title in titles), {})
-    return configured | read_file(environ, "credentials").get(name, {})
+    """None if botocore might read a variable or a section's name otherwise."""
+    is_plain = all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in read_file(environ, "config"))
+    return _profile(environ) if is_plain and not any(name.startswith(_UNUSUAL_VARIABLES) for name in environ) else None
 
 
 def aws_path(environ: Mapping[str, str], name: str) -> str:

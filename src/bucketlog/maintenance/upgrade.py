@@ -6,6 +6,7 @@
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ _RACING_TIMEOUTS = 4  # losing races is no outage
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
 _LOOK_EVERY_S = 1.0
+_LONGEST_GAP_S = 5.0
 _HEARTBEAT_LANES = 64
 
 
@@ -40,7 +42,9 @@ class Upgrader:
         self._client = checkout.client
         self._env = checkout.env
         self._observations = Observations(checkout)
-        self._observations.load()
+        self._looked_at = -math.inf  # when the last look began
+        self._watched_since: dict[str, float] = {}  # by grant: with no gap in which its holder may have been cut off
+        self._dead: set[str] = set()
         self._may_have_landed = False
         self.holders: list[Grant] = []  # at the last look
 
@@ -73,12 +77,42 @@ class Upgrader:
 
     def _holders_in(self, view: LocalView) -> list[Grant]:
         """Upkeep may be cut short at any time. Nobody is revoked, since older watchers could not read that."""
-        return [it for it in open_grants(view) if it.name != MAINTENANCE and self._observations.time_left_s(it) > 0]
+        return [
+            grant
+            for grant in open_grants(view)
+            if grant.name != MAINTENANCE and not (grant.token in self._dead and self._is_still_watched(grant))
+        ]
+
+    def _is_still_watched(self, grant: Grant) -> bool:
+        return self._env.now() - self._looked_at < max(grant.ttl_s / 3, _LONGEST_GAP_S)
 
     async def _survey(self) -> None:
+        """No swap tests these deaths. So a heartbeat must stand for a TTL throughout which the bucket worked."""
+        began_at = self._env.now()
         found = await survey(self._checkout, self._observations)
+        since = self._watched_since
+        self._watched_since = since = {
+            grant.token: since.get(grant.token, began_at) if self._is_still_watched(grant) else self._env.now()
+            for grant in found.grants
+        }
+        self._dead = {
+            grant.token
+            for grant in found.grants
+            if began_at - max(since[grant.token], self._observations.of(grant).since) >= grant.ttl_s
+        }
+        self._looked_at = began_at
         self.holders = self._holders_in(found.view)
-        self._observations.save(found.view)
+
+    async def _until_writes_work(self) -> None:
+        """Holders cannot renew while they do not."""
+
+        async def attempt() -> Stored | Unknown | None:
+            reply = await self._client.bucket.put(
+                names.SPOT_CHECK, b"probe", replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S
+            )
+            return None if isinstance(reply, Unknown) and reply.hint is Hint.RACED else reply
+
+        await self._client.until_answered(Action.WRITE, f"write to {self._client.bucket.url}", attempt, _LOOK_EVERY_S)
 
     async def _wait_for_holders(self, left_s: float, on_wait: Callable[[list[Grant]], object]) -> None:
         first, *others = self.holders
@@ -90,6 +124,7 @@ class Upgrader:
             )
         on_wait(self.holders)
         await asyncio.sleep(min(_LOOK_EVERY_S, left_s))
+        await self._until_writes_work()
         await self._survey()
 
     async def _swap(self, home: Home, force: bool) -> bool:
