@@ -68,7 +68,7 @@ async def test_litefs_the_same_number_with_a_different_history_is_never_spliced(
         assert await kept_records(a) == held and head_of(world).position.commit == bucket_commit
 
         # Going back to the first history is a choice that is spelled out, and the second is kept where it was held.
-        done = await recover(a)
+        done = await recover(a, discard=True)
         assert done.abandoned_commit == bucket_commit and "DISCARDED" in done.finding
         assert await joined_records(world) == held
         with pytest.raises(Diverged):

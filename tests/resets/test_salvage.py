@@ -47,8 +47,10 @@ async def test_a_damaged_round_ends_the_salvage_and_the_report_names_what_lies_b
         await fill(a.db, 5)
         [frame] = [frame for frame in head_of(world).frames if frame.commit == 4]
         flip(world, "head", world.bucket.read("head").index(frame.data) + frame.size - 3)
-        done = await recover(old)
-        assert done.from_commit == 3 and "Commits up to 6 are in the bucket" in done.finding
+        with pytest.raises(bucketlog.Diverged, match="holds commits up to 6"):
+            await recover(old)
+        done = await recover(old, discard=True)
+        assert done.from_commit == 3 and "holds commits up to 6" in done.finding
         assert head_of(world).index.history_s == 86400
 
 

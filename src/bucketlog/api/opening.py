@@ -143,6 +143,7 @@ async def recover_async(
     endpoint: str | None = None,
     profile: str | None = None,
     force: bool = False,
+    discard: bool = False,
     dry_run: bool = False,
     message: str = "",
     timeout: float = DEFAULT_TIMEOUT_S,
@@ -151,7 +152,8 @@ async def recover_async(
 ) -> Recovery:
     """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 
-    Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy.
+    Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy. If the bucket holds commits
+    that it cannot keep, it raises `Diverged`, unless `discard`.
 
     `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
@@ -167,7 +169,7 @@ async def recover_async(
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout, to, endpoint, profile) as target:
-            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, force)
+            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, force, discard)
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -6,13 +6,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, Deadline, Missing, Retry
+from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.bucket.interface import CREATE
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import (
     Checkout,
     Fence,
-    Stretch,
     extend_trail,
     has_remains,
     naming_writes,
@@ -28,13 +27,16 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.places import backup_head
-from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
+from bucketlog.resets.ancestry import stretch_of
+from bucketlog.resets.left_out import LeftOut
+from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
-from bucketlog.resets.salvage import Salvage, intact_index
+from bucketlog.resets.salvage import Salvage
 from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
@@ -50,14 +52,18 @@ async def recover(
     fences: Sequence[Fence],
     to: BucketClient | None = None,
     force: bool = False,
+    discard: bool = False,
 ) -> Recovery:
-    """With `to`, the store goes on at that place. Its earlier ones are closed, unless `force` only reads them."""
+    """With `to`, the store goes on at that place. Its earlier ones are closed, unless `force` only reads them.
+
+    Unless `discard`, it raises `Diverged` rather than go on without a commit that it has come across.
+    """
     try:
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
     async with aclosing(checkout.client.at(checkout.bucket.url)) as origin:
-        recovery = _Recovery(checkout, origin, to)
+        recovery = _Recovery(checkout, origin, to, discard)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
 
@@ -65,7 +71,7 @@ async def recover(
 class _Recovery:
     """It first surveys, which brings the local copy as far as the bucket's remains lead, and writes nothing there."""
 
-    def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient | None) -> None:
+    def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool) -> None:
         self._checkout = checkout
         self._client = checkout.client
         self._origin = origin
@@ -74,11 +80,9 @@ class _Recovery:
         self._to_close: list[Place] = []
         self._salvage = Salvage(checkout)
         self._began_at = checkout.position
-        self._trunk = checkout.position  # where salvage last began
+        self._left_out = LeftOut(checkout, self._salvage.ancestry)
+        self._may_discard = discard
         self._held = checkout.position  # from before the next look at a place: other processes may advance the copy
-        self._rolled_back: Head | None = None
-        self._index: Index | None = None  # of the last place that had one
-        self._highest_commit = 0  # of any sound head
         self._findings: list[str] = []
         self._was_old_format = not ((status := checkout.status()) and status.origins)
 
@@ -99,6 +103,7 @@ class _Recovery:
             )
         if found.head:
             await self._require_unhealthy(found.head)
+            await self._require_own_home()
         await self._take([place])
         return found
 
@@ -116,9 +121,11 @@ class _Recovery:
         sources = []
         for place in *earlier.places, target:
             with suppress(Conflict) if force and place is not target else nullcontext():
-                if place.found.head and not place.copy_of:
+                if place.found.head and place.is_live:
                     await self._go_to(place)
                     await self._require_unhealthy(place.found.head)
+                    if not (force and place is target):
+                        await self._require_own_home()
                 sources.append(place)
         if earlier.unchecked and not force:
             raise NotLive(
@@ -138,6 +145,7 @@ class _Recovery:
 
     async def run(self, found: Standing, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
+        self._require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
         if self._is_elsewhere and found.replaces == CREATE:  # so that a rerun knows the objects there for its own
             await client.swap(names.HEAD, backup_head(checkout.store_id), CREATE)
@@ -152,7 +160,7 @@ class _Recovery:
             held,
             lineage=env.random.randbytes(8),
             round=max(salvage.highest_round, held.round) + gap,
-            commit=max(salvage.highest_commit, self._highest_commit, held.commit) + gap,
+            commit=max(salvage.highest_commit, held.commit) + gap,
             chain=env.random.randbytes(16),
         )
         commit, closings = start.commit + 1, recovery_writes(view)
@@ -165,38 +173,37 @@ class _Recovery:
         decide_reset(draft, id, Note(env.author(), message), uploaded)
         frame, home = draft.frame(start, client.time()), await new_home(client)
 
+        recent = checkout.recent_frames()
+
         def new_head() -> Head:
-            started = Lineage(start.lineage, held, "recover", commit, held.commit, self._disputed_rounds())
-            known = self._rolled_back.index if self._rolled_back else self._index
-            lineages = [*_ancestors(known, self._trunk, salvage), started]
-            index = Index(lineages, [], [], start.round, start.round)
+            known, disputed = best_index(salvage.indexes, held), self._left_out.rounds
+            started = Lineage(start.lineage, held, "recover", commit, held.commit, beyond_trail(disputed, recent))
+            index = Index([*ancestors(known, salvage, disputed), started], [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
             index = replace(index, snapshots=[snapshot], history_s=(known or index).history_s, home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
-        if recent := checkout.recent_frames():  # so that checkouts a little behind can prove that they are
-            chains = [recent[0].previous, *(frame.chain for frame in recent)]
-            await extend_trail(client, held.store_id, Stretch.ending_at(recent[-1].round, chains))
+        if recent:  # so that checkouts a little behind can prove that they are
+            await extend_trail(client, held.store_id, stretch_of(recent))
         await self._take_outputs()
-        for earlier in self._to_close:
-            await self._keep_head(earlier.found)
-        kept = await self._keep_head(found)
+        kept = await self._before_replacing(client, found, found)
         for fence in fences:  # no log is left to judge them
             fence.check()
         for earlier in reversed(self._to_close):  # the last is the one that may take writes
-            await self._predecessors.close(earlier, start.round)
+            await self._predecessors.close(earlier, start.round, self._before_replacing)
         write = WriteState()
         write.id = id
         with naming_writes(write):
             write.note_sent(frame.round)
             report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
-            if self._is_elsewhere and client.bucket.endpoint == self._origin.bucket.endpoint:
-                await checkout.relocate(client.bucket.at(client.bucket.url))
-            with suppress(Error):  # any later command finishes it
-                if client.bucket.endpoint == self._origin.bucket.endpoint:
+            # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
+            if client.bucket.endpoint == self._origin.bucket.endpoint:
+                if self._is_elsewhere:
+                    await checkout.relocate(client.bucket.at(client.bucket.url))
+                with suppress(Error):  # any later command finishes it
                     await note_whereabouts(client, checkout.folder, home)
-                await checkout.sync()
+                    await checkout.sync()
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
     async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
@@ -217,76 +224,62 @@ class _Recovery:
                 if not deadline.left_s():
                     raise client.unavailable("replace head")
                 if found.replaces != before.replaces:
-                    kept = await self._keep_head(found)
+                    kept = await self._before_replacing(client, first, found)
             except Unavailable as error:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
             await retry.pause()
 
+    def _require_nothing_lost(self) -> None:
+        if not self._may_discard:
+            self._left_out.refuse()
+
     def report(self, found: Standing) -> Recovery:
-        held, highest = self._held, max(self._salvage.highest_commit, self._highest_commit)
+        held, abandoned = self._held, self._left_out.commit
         salvaged = held.commit - self._began_at.commit
-        abandoned = self._rolled_back.position.commit if self._rolled_back and self._disputed_rounds() else None
-        is_short = highest > held.commit and highest != abandoned
         finding = (
-            " ".join(self._findings if self._is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
+            " ".join(self._findings if self._is_elsewhere else [_trouble_at(found, self._client.bucket.url)])
+            + (f" {self._left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
-            + (f". Commits up to {highest} are in the bucket, but do not follow from it" * is_short)
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
             + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
             + " It goes on in format 2, which older releases cannot use." * self._was_old_format
         )
         return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True)
 
-    def _trouble_at(self, found: Standing, url: str) -> str:
-        if found.head is None:
-            return f"The head of {url} is {'missing' if found.replaces == CREATE else 'damaged'}."
-        if self._disputed_rounds():
-            return (
-                f"{url} was rolled back, and is now at commit {found.head.position.commit}. "
-                "Whatever has been written to it since the rollback will be DISCARDED."
-            )
-        return f"{url} was rolled back to commit {found.head.position.commit}."
-
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
         checkout, salvage = self._checkout, self._salvage
-        for place in sorted(places, key=lambda place: -place.found.round):
-            if (head := place.last_head) and head is not self._rolled_back:
-                await self._go_to(place)
-                # After a move, all but `head` may be deleted.
-                with suppress(Missing, DamagedObject) if place.found.forward else nullcontext():
-                    await self._reach(head)
-        remains = [place for place in places if not (place.copy_of and place.found.head)]
+        heads = {place: head for place in places if (head := place.last_head)}
+        for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
+            await self._go_to(place)
+            if not place.is_live and await salvage.reach(head):
+                for other in heads.values():
+                    if other.position.round < head.position.round:
+                        await self._left_out.compare(other, head)
         may_lead_on = True
         while may_lead_on:  # one place's rounds may continue another's
             before = checkout.position
-            for place in remains:
+            for place in places:
                 await self._go_to(place)
-                head = place.found.head
-                await salvage.run(b"" if head else place.found.body, may_skip=head is None)
-            may_lead_on = len(remains) > 1 and checkout.position != before
-        self._held = checkout.position
+                await salvage.run(place.found.body, is_sound=bool(place.found.head), may_skip=not place.is_live)
+            may_lead_on = len(places) > 1 and checkout.position != before
+        held = self._held = checkout.position
+        for place, head in heads.items():
+            await self._go_to(place)
+            is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
+            await self._left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)
+            salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
+        snapshots = {at: url for at, url in salvage.snapshots.items() if at.digest != held.digest}
+        for tip, url in (salvage.last_commits | snapshots).items():
+            self._left_out.note_remains(url, tip, held)
         for place in places:
-            found, head = place.found, place.last_head
+            found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target
-            if (found.store_id is None and not is_new) or (head and head is self._rolled_back):
-                self._findings.append(self._trouble_at(found, place.url))
-            index = head.index if head else intact_index(found.body, checkout.store_id)
-            self._index = max(self._index, index, key=lambda index: len(index.lineages) if index else 0)
+            if (found.store_id is None and not is_new) or place.is_live:
+                self._findings.append(_trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
-            self._highest_commit = max(self._highest_commit, head.position.commit if head else 0)
-
-    async def _reach(self, head: Head) -> None:
-        """Unless the local copy is ahead of it, or on another branch."""
-        checkout = self._checkout
-        if (held := checkout.position).round < head.position.round:
-            with suppress(Diverged):
-                if not await checkout.is_proven_prefix(held, head):
-                    await checkout.keep_copy()
-                await checkout.restore_salvaged(head)
-                self._trunk = checkout.position
 
     async def _go_to(self, place: Place) -> None:
         if self._is_elsewhere:
@@ -309,39 +302,40 @@ class _Recovery:
         except Diverged as error:
             if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
                 raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
-            self._rolled_back = head
             return
         advice = "`bucketlog sync` brings this checkout up to date, and `bucketlog rewind` undoes commits."
         if self._is_elsewhere:
             advice = f"Use {self._client.bucket.url}, or run `bucketlog move` in a checkout of it."
         raise Conflict(f"The store is healthy at commit {head.position.commit}, so nothing was changed. {advice}")
 
-    async def _keep_head(self, found: Standing) -> str | None:
-        """It is named below the new floor, so it stays as long as all else that the recovery leaves behind."""
+    async def _require_own_home(self) -> None:
+        """A checkout of a rehearsal on another server is ahead of the store too, when its settings lead back there."""
+        bucket = self._client.bucket
+        if is_same_address(bucket, self._origin.bucket) and (
+            home := await original_of(self._client, remembered_home(self._checkout))
+        ):
+            raise Conflict(
+                f"This checkout last followed {home.url} on {home.endpoint or 'AWS'}, so it cannot show that "
+                f"{bucket.url} on {bucket.endpoint or 'AWS'} was rolled back, and nothing was changed. "
+                "Check the AWS settings, or recover in another checkout."
+            )
+
+    async def _before_replacing(self, client: BucketClient, surveyed: Standing, found: Standing) -> str | None:
+        """Keeps that `head` beside its segments, where any later recovery finds it.
+
+        It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
+        """
+        if found.head:
+            self._left_out.note_new_head(client.bucket.url, found.head, surveyed.head, self._held)
+            self._require_nothing_lost()
         if found.body in (b"", backup_head(self._checkout.store_id)):
             return None
         key = names.new_object("heads", self._held, self._checkout.env.random)
-        await self._client.create(key, found.body)
+        await client.create(key, found.body)
         return key
 
-    def _disputed_rounds(self) -> tuple[int, int] | None:
-        """The rounds of a rolled-back bucket that the local copy cannot show to be its own."""
-        checkout = self._checkout
-        if (head := self._rolled_back) is None:
-            return None
-        frames = [*checkout.recent_frames(), *(checkout.frames_after(head.position.round) or [])]
-        ours = {self._held.chain, *(frame.previous for frame in frames)}
-        theirs = [(frame.round - 1, frame.previous) for frame in head.frames]
-        theirs += [(head.position.round, head.position.chain)]
-        theirs += [(segment.last_round, segment.last_chain) for segment in head.index.segments]
-        shared = max((round for round, chain in theirs if chain in ours), default=0)
-        return (shared + 1, head.position.round) if shared < head.position.round else None
 
-
-def _ancestors(index: Index | None, trunk: Position, salvage: Salvage) -> list[Lineage]:
-    """Checkouts on a lineage that is left out will be refused, and keep their files."""
-    known = index.lineages if index else []
-    ids = [lineage.id for lineage in known]
-    if trunk.lineage in ids:
-        return [*known[: ids.index(trunk.lineage) + 1], *salvage.rewinds]
-    return [*known, Lineage(trunk.lineage, None, "init"), *salvage.rewinds]
+def _trouble_at(found: Standing, url: str) -> str:
+    if found.head is None:
+        return f"The head of {url} is {'missing' if found.replaces == CREATE else 'damaged'}."
+    return f"{url} was rolled back, and is now at commit {found.head.position.commit}."

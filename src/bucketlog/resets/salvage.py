@@ -5,27 +5,36 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing
-from bucketlog.checkout import Checkout
-from bucketlog.errors import Corrupt
+from bucketlog.checkout import Checkout, Stretch
+from bucketlog.errors import Corrupt, Diverged
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.format_1 import old_index
-from bucketlog.protocol.frames import Frame, decode_frames, whole_frames
-from bucketlog.protocol.head import CombinerInfo, Head
-from bucketlog.protocol.index import Index, Lineage, SnapshotRef
+from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
+from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
+from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
+from bucketlog.protocol.places import forward_in, handover_in
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.resets.ancestry import Ancestry, descends, is_later, of_unknown_origin, stretch_of
+from bucketlog.snapshots.folding import in_thread
 from bucketlog.tasks import in_lanes
+
+_DATE_ROUNDING_S = 1.0
 
 
 class _Span(Struct, frozen=True):
-    """Consecutive rounds: a sound segment, which is read again when needed, or what was found in a damaged object."""
+    """Consecutive rounds: a sound segment, which is read again when needed, or what was found in another object."""
 
     first: int
     last: int
     key: str
     frames: list[Frame]
+    marks: Stretch
+    lineage: bytes  # of the last
 
 
 class Salvage:
@@ -35,28 +44,48 @@ class Salvage:
         self._checkout = checkout
         self._client = checkout.client
         self._spans: list[_Span] = []
-        self._listed: set[str] = set()
-        self.rewinds: list[Lineage] = []  # that it has passed
+        self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
+        self._listed: dict[str, float] = {}  # with their dates
+        self.ancestry = Ancestry(checkout.position, checkout.recent_frames())
+        self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
+        self.indexes: list[Index] = []  # that were intact in what is left of a `head`
+        self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
+        self.snapshots: dict[Position, str] = {}
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
-    async def run(self, damaged_head: bytes, *, may_skip: bool) -> None:
-        """With `may_skip`, a snapshot can bridge rounds that are gone, though nothing proves that it follows."""
-        after = self._checkout.position.round
-        named = [(names.round_of(key) or 0, key) for key in await self._stored_keys()]
-        self.highest_round, self._spans = max([self.highest_round, *(round for round, _ in named)]), []
-        later = [key for round, key in sorted(named) if round > after]
-        await in_lanes([key for key in later if "/segments/" in key], self._note_segment)
-        await self._note_remains(damaged_head)
-        await self._follow_spans()
-        for key in reversed(later):
-            if may_skip and "/snapshots/" in key and await self._skip_to(key):
-                await self._follow_spans()
-                break
+    async def reach(self, head: Head) -> bool:
+        """False if the local copy is ahead of it or on another branch, or if something that it needs is lost."""
+        with suppress(Missing, DamagedObject):
+            return await self._leap_to(head)
+        return False
 
-    async def _stored_keys(self) -> set[str]:
+    async def run(self, head: bytes, *, is_sound: bool, may_skip: bool) -> None:
+        """With `may_skip`, a snapshot can bridge rounds that are gone."""
+        held, self._spans, self._bridges = self._checkout.position, [], []
+        named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
+        self.highest_round = max([self.highest_round, *named.values()])
+        for key, round in named.items():
+            lineage = bytes.fromhex(key.split("/")[1])
+            self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
+
+        def may_have_news(key: str) -> bool:
+            """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
+            is_newer = not is_sound and self._listed[key] + _DATE_ROUNDING_S >= held.time
+            return named[key] > held.round or is_newer or ("/heads/" in key and named[key] == held.round)
+
+        await in_lanes(list(filter(may_have_news, named)), self._note_object)
+        await self._note_head(head)
+        if may_skip:  # the rounds that lead up to an earlier recovery may be those that it discarded
+            lineages = {span.lineage for span in self._spans if span.last >= held.round + RECOVERY_GAP}
+            await self._cross([bridge for bridge in self._bridges if bridge.position.lineage in lineages])
+        await self._follow_spans()
+        while may_skip and await self._cross(self._bridges):
+            await self._follow_spans()
+
+    async def _stored_keys(self) -> dict[str, float]:
         """Every store has an anchor, so a listing that hides one which can be read is no listing of this place."""
         client = self._client
-        self._listed = {entry.key for entry in await client.whole_listing(names.LINEAGES)}
+        self._listed = {entry.key: entry.modified for entry in await client.whole_listing(names.LINEAGES)}
         if names.ANCHOR not in self._listed and await client.listed(names.ANCHOR):
             raise client.unavailable(f"list all of {client.bucket.url}/{names.LINEAGES}")
         return self._listed
@@ -76,21 +105,51 @@ class Salvage:
             key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
         )
 
-    async def _note_segment(self, key: str) -> None:
+    async def _note_object(self, key: str) -> None:
         async with self._unless_lost():
-            try:
-                self._note(await self._read(key), key)
-            except DamagedObject as damaged:
-                await self._note_remains(damaged.body)
+            if "/segments/" in key and not key.endswith(names.outline_of("")):
+                await self._note_segment(key)
+            elif "/snapshots/" in key:
+                await self._note_snapshot(key)
+            elif "/heads/" in key:
+                await self._note_head(await self._read_kept_head(key))
+
+    async def _read_kept_head(self, key: str) -> bytes:
+        """It may have been damaged when it was kept, and then only the server can vouch for its bytes."""
+        try:
+            return await self._client.read(key, _sound_head)
+        except DamagedObject as damaged:
+            return damaged.body
+
+    async def _note_segment(self, key: str) -> None:
+        try:
+            self._note(await self._read(key), key)
+        except DamagedObject as damaged:
+            await self._note_remains(damaged.body)
+
+    async def _note_snapshot(self, key: str) -> None:
+        manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
+        if total_digest(manifest.parts) == manifest.position.digest:  # or it is of an import or a rewind
+            self.snapshots[manifest.position] = self._client.bucket.url
+            self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
+
+    async def _note_head(self, data: bytes) -> None:
+        if index := _intact_index(data, self._checkout.store_id):
+            self.indexes.append(index)
+        await self._note_remains(data)
 
     async def _note_remains(self, data: bytes) -> None:
         for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
             self._note([frame], "")
 
     def _note(self, frames: list[Frame], key: str) -> None:
-        self._spans.append(_Span(frames[0].round, frames[-1].round, key, [] if key else frames))
-        self.highest_round = max(self.highest_round, frames[-1].round)
-        self.highest_commit = max(self.highest_commit, frames[-1].commit)
+        last, kept = frames[-1], [] if key else frames
+        self._spans.append(_Span(frames[0].round, last.round, key, kept, stretch_of(frames), last.lineage))
+        self._bridges += [self._head_at_reset(frame) for frame in frames if frame.is_reset]
+        if newest := next((frame for frame in reversed(frames) if Verdict.COMMITTED in frame.verdicts()), None):
+            self.last_commits[newest.position(self._checkout.store_id)] = self._client.bucket.url
+        self.highest_round = max(self.highest_round, last.round)
+        self.highest_commit = max(self.highest_commit, last.commit)
 
     async def _follow_spans(self) -> None:
         for span in sorted(self._spans, key=lambda span: (span.first, -span.last, span.key)):
@@ -100,35 +159,85 @@ class Salvage:
                     frames = (span.frames or await self._read(span.key))[held.round + 1 - span.first :]
                     if frames[0].follows(held):
                         await self._apply(frames)
+        self._compare_spans()
+
+    def _compare_spans(self) -> None:
+        for span in self._spans:
+            self.ancestry.compare(span.marks)
 
     async def _apply(self, frames: list[Frame]) -> None:
         checkout, start = self._checkout, 0
-        for end, frame in enumerate(frames):
-            if frame.is_reset:
-                await checkout.apply_salvaged(frames[start:end])
-                before, manifest_key = checkout.position, (frame.notes()[0].key or b"").decode()
-                await self._restore(SnapshotRef(manifest_key, before, 0, frame.commit), [frame])
-                if frame.lineage != before.lineage:
-                    self.rewinds.append(Lineage(frame.lineage, before, "rewind", frame.commit))
-                start = end + 1
-        await checkout.apply_salvaged(frames[start:])
+        try:
+            for end, frame in enumerate(frames):
+                if frame.is_reset:
+                    await checkout.apply_salvaged(frames[start:end])
+                    await checkout.restore_salvaged(self._head_at_reset(frame))
+                    start = end + 1
+            await checkout.apply_salvaged(frames[start:])
+        finally:
+            if applied := [frame for frame in frames if frame.round <= checkout.position.round]:
+                self.ancestry.add(applied[-1].position(checkout.store_id), applied)
 
-    async def _skip_to(self, key: str) -> bool:
-        held = self._checkout.position
-        async with self._unless_lost():
-            manifest = await self._client.read(key, partial(decode_manifest, held.store_id))
-            at = manifest.position
-            if at.lineage == held.lineage and at.round > held.round and total_digest(manifest.parts) == at.digest:
-                if held.commit:
-                    await self._checkout.keep_copy()
-                await self._restore(SnapshotRef(key, at, manifest.size), [])
-                return True
+    async def _cross(self, bridges: list[Head]) -> bool:
+        """By the newest that will do."""
+        self._compare_spans()
+        for bridge in sorted(bridges, key=lambda bridge: -bridge.position.round):
+            at, held = bridge.position, self._checkout.position
+            is_older_lineage = at.lineage != held.lineage and self.first_rounds.get(at.lineage, at.round) <= held.round
+            # A recovery that did not finish leaves a snapshot too, which is of use only if it came further.
+            adds_nothing = not bridge.frames and (at.digest == held.digest or not is_later(at, held))
+            if not (is_older_lineage or (adds_nothing and at.lineage != held.lineage)):
+                index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
+                async with self._unless_lost():
+                    if await self._leap_to(replace(bridge, index=index)):
+                        return True
         return False
 
-    async def _restore(self, snapshot: SnapshotRef, frames: list[Frame]) -> None:
+    async def _leap_to(self, head: Head) -> bool:
+        checkout, held = self._checkout, self._checkout.position
+        if head.position.round <= held.round:
+            return False
+        try:
+            if not await checkout.is_proven_prefix(held, head):
+                if not await self._may_lead_to(head):
+                    return False
+                await checkout.keep_copy()
+            await checkout.restore_salvaged(head)
+        except Diverged:
+            return False
+        self.ancestry.add(checkout.position, checkout.recent_frames())
+        return True
+
+    async def _may_lead_to(self, head: Head) -> bool:
+        """Where the log no longer proves it either way."""
+        checkout, at = self._checkout, head.position
+        held = (ours := checkout.view()).position
+        if self.ancestry.is_contradicted or is_later(held, at):
+            return False
+        is_past_a_recovery = at.round >= held.round + RECOVERY_GAP
+        if at.lineage != held.lineage and not is_past_a_recovery:  # a rewind, after which the records show nothing
+            return True
+        theirs = await checkout.view_at(head, head.index.snapshots[-1], at.round)
+        verdict = await in_thread(checkout, partial(descends, theirs, ours))
+        return not is_past_a_recovery if verdict is None else verdict
+
+    def _head_at_reset(self, frame: Frame) -> Head:
+        """Of the position before it, a restore needs only the round and the chain."""
+        before = replace(frame.position(self._checkout.store_id), round=frame.round - 1, chain=frame.previous)
+        key = (frame.notes()[0].key or b"").decode()
+        return self._head_from(SnapshotRef(key, replace(before, commit=frame.commit - 1), 0, frame.commit), [frame])
+
+    def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
-        head = Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
-        await self._checkout.restore_salvaged(head)
+        return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
+
+
+def _sound_head(data: bytes) -> bytes:
+    if forward_in(data):
+        handover_in(data)
+    else:
+        HeadBytes(data).whole()
+    return data
 
 
 def _intact_frames(data: bytes) -> list[Frame]:
@@ -143,7 +252,7 @@ def _intact_frames(data: bytes) -> list[Frame]:
     return frames
 
 
-def intact_index(head: bytes, store_id: bytes) -> Index | None:
+def _intact_index(head: bytes, store_id: bytes) -> Index | None:
     for version, decode in (FORMAT_VERSION, partial(unpack, type=Index)), (1, old_index):
         start = wrap(Kind.INDEX, store_id, b"", b"", version)
         if (at := head.rfind(start[: start.index(store_id) + len(store_id)])) >= 0:

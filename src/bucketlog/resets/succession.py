@@ -1,5 +1,6 @@
 """For a recovery at another place: finds everywhere that the store has been, and closes those places."""
 
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 
 from msgspec import Struct
@@ -10,6 +11,9 @@ from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
+
+# Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
+Replacing = Callable[[BucketClient, Standing, Standing], Awaitable[object]]
 
 
 class Place(Struct, eq=False):
@@ -24,6 +28,11 @@ class Place(Struct, eq=False):
 
     def client(self) -> BucketClient:
         return self.server.at(self.url)
+
+    @property
+    def is_live(self) -> bool:
+        """It takes writes, so to a recovery it is healthy or has been rolled back."""
+        return bool(self.found.head and not self.copy_of)
 
     @property
     def last_head(self) -> Head | None:
@@ -114,13 +123,18 @@ class Predecessors:
     def to_close(self) -> list[Place]:
         return [place for place in self.places if place.must_be_closed]
 
-    async def close(self, place: Place, round: int) -> None:
+    async def close(self, place: Place, round: int, before_replacing: Replacing) -> None:
         """Give it a forwarding address."""
         async with aclosing(place.client()) as old:
             forward = forward_between(old.bucket, self._to.bucket, round)
             body, found = closed_head(self._checkout.store_id, forward, Handover()), place.found
             retry, deadline = Retry(old.env), Deadline(old.env, old.patience_s)
-            while found.body != body and not await replace_head(old, found.replaces, body):
+            reviewed = None
+            while found.body != body:
+                if reviewed != found.replaces:
+                    await before_replacing(old, place.found, found)
+                if await replace_head(old, reviewed := found.replaces, body):
+                    return
                 if not deadline.left_s():
                     raise old.unavailable(f"close {place.url}")
                 await retry.pause()

@@ -41,7 +41,7 @@ class Recovery(Struct, frozen=True):
     finding: str  # for people: what is wrong with the bucket, and what may be lost
     from_commit: int  # whose records the new lineage starts with
     salvaged_commits: int  # that this checkout lacked, and the bucket still held
-    abandoned_commit: int | None  # the newest of a different history that the bucket had gone on with
+    abandoned_commit: int | None  # the newest of those in the bucket that it does not keep
     commit: int  # the recovery's own; 0 in a dry run
     lineage: str
     dry_run: bool

@@ -50,6 +50,7 @@ async def move(session: Session) -> None:
     Option("--to URL", "start again at this place, which is empty or holds a backup or copy"),
     *_SERVER,
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
+    Option("--discard", "go on though the bucket holds commits that cannot be kept"),
     DRY_RUN,
     MESSAGE,
     YES,
@@ -58,14 +59,16 @@ async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
     run = partial(recover_async, args.directory, message=args.message, timeout=session.timeout_s, **place)
+    discard = args.discard
     if args.dry_run or not args.yes:
         plan = await run(dry_run=True)
         if args.dry_run:
             session.console.result(plan, *plan.finding.splitlines())
             return
         session.require_consent("Recover", plan.finding)
+        discard |= plan.abandoned_commit is not None  # they have been told, and have agreed
     session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
-    done = await run()
+    done = await run(discard=discard)
     if args.yes:  # nobody has been told yet what may be lost
         session.console.note(done.finding)
     session.console.done(

@@ -1,0 +1,86 @@
+"""Whether one state of the store descends from another, for a recovery, which has no `head` to say so."""
+
+import threading
+from collections.abc import Sequence
+from itertools import compress
+
+from bucketlog.checkout import LocalView, Stretch
+from bucketlog.local.workers import until
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.index import Lineage
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.receipts import MARK_BYTES
+from bucketlog.protocol.records import END, SYSTEM
+
+
+class Ancestry:
+    """The rounds that the local copy is known to have come through."""
+
+    def __init__(self, held: Position, recent: Sequence[Frame]) -> None:
+        self._stretches: list[Stretch] = []
+        self._last: Position | None = None
+        self.lineages: dict[bytes, Lineage] = {}  # oldest first
+        self.is_contradicted = False  # some of those rounds have been seen with other contents
+        self.add(held, recent)
+
+    def add(self, held: Position, frames: Sequence[Frame]) -> None:
+        """The copy has come to `held`, and these were its last rounds."""
+        for frame in frames:
+            if self._last and frame.lineage != self._last.lineage and frame.follows(self._last):
+                self.lineages.setdefault(frame.lineage, Lineage(frame.lineage, self._last, "rewind", frame.commit))
+            self._note(frame.position(held.store_id))
+        self._note(held)
+        self._stretches.append(stretch_of(frames) if frames else Stretch.ending_at(held.round, [held.chain]))
+
+    def _note(self, at: Position) -> None:
+        if at.lineage not in self.lineages:
+            self.lineages[at.lineage] = of_unknown_origin(at.lineage)
+        self._last = at
+
+    def has(self, round: int, chain: bytes) -> bool | None:
+        """None if it does not know that round."""
+        known = (each for each in reversed(self._stretches) if each.first_round <= round <= each.last_round)
+        return next((each.has(round, chain) for each in known), None)
+
+    def compare(self, theirs: Stretch) -> None:
+        self.is_contradicted |= any(_differ(ours, theirs) for ours in self._stretches)
+
+
+def stretch_of(frames: Sequence[Frame]) -> Stretch:
+    return Stretch.ending_at(frames[-1].round, [frames[0].previous, *(frame.chain for frame in frames)])
+
+
+def _differ(one: Stretch, other: Stretch) -> bool:
+    last = min(one.last_round, other.last_round)
+    if last < max(one.first_round, other.first_round):
+        return False
+    return not one.has(last, other.marks[(last - other.first_round) * MARK_BYTES :])
+
+
+def of_unknown_origin(id: bytes) -> Lineage:
+    """With no fork, it proves nothing about a checkout that is on an earlier one."""
+    return Lineage(id, None, "init")
+
+
+def is_later(at: Position, than: Position) -> bool:
+    """Neither time nor the log's size ever goes back, even in a recovery. So then `than` does not descend from `at`."""
+    return at.time > than.time or at.log_bytes > than.log_bytes
+
+
+def descends(newer: LocalView, older: LocalView, stop: threading.Event) -> bool | None:
+    """Slow. By their records, for when the rounds between them are gone.
+
+    A record whose version is no later than the older state must be the same in both, unless a rewind brought it back.
+    None if a record is gone that is newer than all that they share: it was deleted since, or is of another history.
+    """
+    commit, shared = older.position.commit, 0
+    for batch in until(stop, newer.stream(b"", END)):
+        is_old = [version <= commit for version in batch.versions]
+        entries = list(compress(zip(batch.values, batch.versions, strict=True), is_old))
+        if list(older.get_many(list(compress(batch.keys, is_old)))) != entries:
+            return False
+        shared = max([shared, *compress(batch.versions, is_old)])
+    for batch in until(stop, older.stream(b"", SYSTEM)):  # grants and places in line come and go all the time
+        if None in newer.get_many(list(compress(batch.keys, (version > shared for version in batch.versions)))):
+            return None
+    return True

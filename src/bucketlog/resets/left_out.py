@@ -1,0 +1,115 @@
+"""The commits that a recovery has come across and does not keep. It goes on without them only when it is told to."""
+
+from contextlib import suppress
+from functools import partial
+
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout
+from bucketlog.errors import Corrupt, Diverged, Unavailable
+from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.resets.ancestry import Ancestry, descends, is_later
+from bucketlog.snapshots.folding import in_thread
+
+
+class _Branch(Struct, frozen=True):
+    url: str
+    tip: Position
+    shared_round: int  # the last that is known to be the local copy's too
+
+
+class LeftOut:
+    """Show it each trace of a commit once the local copy has come as far as it can."""
+
+    def __init__(self, checkout: Checkout, ancestry: Ancestry) -> None:
+        self._checkout = checkout
+        self._ancestry = ancestry
+        self._branches: list[_Branch] = []
+        self._proofs: dict[Position, bool] = {}
+
+    async def compare(self, earlier: Head, reached: Head) -> None:
+        """With a `head` that the local copy has just reached, while the client is at that place."""
+        with suppress(Corrupt, Unavailable):
+            try:
+                if await self._checkout.is_proven_prefix(earlier.position, reached):
+                    self._proofs[earlier.position] = True
+            except Diverged:
+                self._proofs[earlier.position] = False
+
+    def note_remains(self, url: str, tip: Position, held: Position) -> None:
+        """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
+        is_ours = self._ancestry.has(tip.round, tip.chain)
+        was_recovered_since = tip.round + RECOVERY_GAP <= held.round
+        if is_ours is None:
+            is_ours = was_recovered_since or not (is_later(tip, held) or 0 < tip.round - held.round < RECOVERY_GAP)
+        if not is_ours:
+            is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
+            self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
+
+    async def note_head(self, url: str, head: Head, held: Position, *, is_copy: bool, is_closed: bool) -> None:
+        """The client must be at its place."""
+        is_ours = self._is_ours(head, held)
+        if is_ours is None and not is_closed:
+            with suppress(Corrupt, Unavailable):
+                theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
+                is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+        # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
+        if is_ours is False or (is_ours is None and is_copy):
+            self._add(url, head)
+
+    def note_new_head(self, url: str, head: Head, before: Head | None, held: Position) -> None:
+        """One that has come since the survey."""
+        has_new_commits = not before or _state(before.position) != _state(head.position)
+        if has_new_commits and not self._is_ours(head, held):
+            self._add(url, head)
+
+    def _is_ours(self, head: Head, held: Position) -> bool | None:
+        at = head.position
+        if not at.commit or _state(at) == _state(held) or self._shared(head)[1] == at.commit:
+            return True
+        if at.round > held.round or is_later(at, held) or self._ancestry.has(at.round, at.chain) is False:
+            return False
+        return self._proofs.get(at)
+
+    def _shared(self, head: Head) -> tuple[int, int]:
+        """The last round that is known to be the local copy's too, and its commit."""
+        at = head.position
+        theirs = [(at.round, at.chain, at.commit)]
+        theirs += [(f.round - 1, f.previous, f.commit - f.verdicts().count(Verdict.COMMITTED)) for f in head.frames]
+        theirs += [(ref.last_round, ref.last_chain, ref.last_commit) for ref in head.index.segments]
+        return max(
+            ((round, commit) for round, chain, commit in theirs if self._ancestry.has(round, chain)), default=(0, 0)
+        )
+
+    def _add(self, url: str, head: Head) -> None:
+        self._branches.append(_Branch(url, head.position, self._shared(head)[0]))
+
+    @property
+    def commit(self) -> int | None:
+        """The highest of them."""
+        return max((branch.tip.commit for branch in self._branches), default=None)
+
+    @property
+    def rounds(self) -> tuple[int, int] | None:
+        """The first and last that they may have been given."""
+        if not self._branches:
+            return None
+        return min(each.shared_round for each in self._branches) + 1, max(each.tip.round for each in self._branches)
+
+    def __str__(self) -> str:
+        highest = {each.url: each.tip.commit for each in sorted(self._branches, key=lambda each: each.tip.commit)}
+        places = " and ".join(f"{url} holds commits up to {commit}" for url, commit in highest.items())
+        return f"{places}, not all of which are known to be in this checkout or follow from it"
+
+    def refuse(self) -> None:
+        if self._branches:
+            raise Diverged(
+                f"Nothing was recovered: {self}",
+                advice="Recover in a checkout that has them. Or export what you need from one, and add --discard.",
+            )
+
+
+def _state(at: Position) -> tuple[int, bytes]:
+    return at.commit, at.digest

@@ -1,0 +1,40 @@
+"""What a recovery's index says of the past, so that checkouts which are only behind catch up, and no others."""
+
+import math
+
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.index import Index, Lineage
+from bucketlog.protocol.position import Position
+from bucketlog.resets.ancestry import of_unknown_origin
+from bucketlog.resets.salvage import Salvage
+
+
+def best_index(indexes: list[Index], held: Position) -> Index | None:
+    def merit(index: Index) -> tuple[bool, int, int]:
+        return held.lineage in [each.id for each in index.lineages], len(index.lineages), index.sealed_through
+
+    return max(indexes, key=merit, default=None)
+
+
+def ancestors(index: Index | None, salvage: Salvage, disputed: tuple[int, int] | None) -> list[Lineage]:
+    """Checkouts on a lineage that is left out will be refused, and keep their files."""
+    known, passed = index.lineages if index else [], salvage.ancestry.lineages
+    if shared := [number for number, lineage in enumerate(known, 1) if lineage.id in passed]:
+        known = known[: shared[-1]]
+    elif disputed:  # a fork of the other history would vouch for checkouts that hold its commits
+        known = [lineage for lineage in known if not lineage.fork or lineage.fork.round + 1 < disputed[0]]
+    else:  # what the index lacks, the names of objects show
+        listed = sorted(salvage.first_rounds, key=salvage.first_rounds.__getitem__)
+        since = min(salvage.first_rounds.get(id, math.inf) for id in passed)
+        older = [id for id in listed if id not in passed and salvage.first_rounds[id] < since]
+        known = known + [of_unknown_origin(id) for id in older if id not in [lineage.id for lineage in known]]
+    return known + [lineage for id, lineage in passed.items() if id not in [each.id for each in known]]
+
+
+def beyond_trail(disputed: tuple[int, int] | None, recent: list[Frame]) -> tuple[int, int] | None:
+    """Over the recent rounds, the trail tells a checkout that is only behind from one of another history."""
+    if not (disputed and recent):
+        return disputed
+    (first, last), trail = disputed, range(recent[0].round - 1, recent[-1].round + 1)
+    first, last = trail.stop if first in trail else first, trail.start - 1 if last in trail else last
+    return (first, last) if first <= last else None

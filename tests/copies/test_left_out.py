@@ -1,0 +1,251 @@
+"""A recovery keeps every commit that it comes across, or refuses until it is told to discard them."""
+
+import asyncio
+
+import pytest
+from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, records
+
+from bucketlog import Conflict, Diverged, Error
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def idle(world, *machines):
+    return [await world.start(name, follow=False) for name in machines]
+
+
+async def forked(world, ours, theirs):
+    """`a` has written before a rollback, and `b` after it."""
+    a, b = await idle(world, "a", "b")
+    await a.db.put("shared", 1)
+    earlier = dict(world.bucket.objects)
+    await fill(a.db, ours, prefix="ours")
+    world.bucket.objects = earlier
+    await asyncio.sleep(2)
+    await fill(b.db, theirs, prefix="theirs")
+    return a, b
+
+
+async def die_before_opening(world, node, target, **options):
+    place = world.bucket.place(target)
+    place.may_write = lambda _, key: key != "head" or place.read("head") is None
+    with pytest.raises(Error):
+        await recover_to(node, target, timeout=2, **options)
+    place.may_write = None
+    assert not open_places(world)
+
+
+@pytest.mark.parametrize("ours, theirs", [(1, 1), (3, 30), (60, 12)])
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_writes_since_a_rollback_are_discarded_only_on_request(target, ours, theirs):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await forked(world, ours, theirs)
+        held, before = await kept_records(a), contents(world.bucket)
+        plan = await recover_to(a, target, dry_run=True)
+        assert plan.abandoned_commit == theirs + 1 and "DISCARDED" in plan.finding
+        with pytest.raises(Diverged, match=f"commits up to {theirs + 1}.*--discard"):
+            await recover_to(a, target)
+        assert contents(world.bucket) == before and not world.bucket.place(NEW).objects
+        await recover_to(a, target, discard=True)
+        assert await joined_records(world) == held
+        with pytest.raises(Diverged):
+            await b.db.sync()
+
+
+@virtual
+async def test_the_segments_show_writes_since_a_rollback_once_head_is_lost_too():
+    with World(tuning=ON_REQUEST) as world:
+        a, _ = await forked(world, 80, 20)
+        world.bucket.delete("head")
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, None)
+
+
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_a_write_that_comes_during_a_recovery_stops_it(target):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await forked(world, 3, 0)
+        uploading = world.bucket.inject("hold", "PUT", names.TRAIL, count=1)
+        recovering = asyncio.create_task(recover_to(a, target))
+        await uploading.reached()
+        await b.db.put("meanwhile", 1)
+        world.bucket.heal()
+        with pytest.raises(Diverged, match="--discard"):
+            await recovering
+        assert "meanwhile" in await joined_records(world)
+
+
+@pytest.mark.parametrize("ours, theirs", [(8, 5), (5, 8), (80, 5)])
+@virtual
+async def test_a_checkout_from_before_a_rollback_does_not_overwrite_the_backup(ours, theirs):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await forked(world, ours, theirs)
+        await b.db.backup(BACKUP)
+        world.bucket.objects.clear()
+        with pytest.raises(Diverged, match=f"{BACKUP} holds commits up to {theirs + 1}"):
+            await recover_to(a, BACKUP)
+        assert await records((await start_at(world, "c", BACKUP)).db) == await kept_records(b)
+
+
+@pytest.mark.parametrize("keys", [1, 50])
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@virtual
+async def test_the_records_tell_whether_a_backup_far_behind_is_of_the_same_history(is_rolled_back, keys):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await a.db.put("shared", 1)
+        earlier = dict(world.bucket.objects)
+        await fill(a.db, 5, prefix="backed up")
+        await a.db.backup(BACKUP)
+        if is_rolled_back:
+            world.bucket.objects = earlier
+        await fill(b.db, 45, keys)
+        await b.db.snapshot()
+        await b.db.gc(keep_history=0)
+        world.bucket.objects.clear()
+        assert (await recover_to(b, BACKUP, dry_run=True)).abandoned_commit == (6 if is_rolled_back else None)
+
+
+@pytest.mark.parametrize("reset", ["import", "rewind", "recovery"])
+@pytest.mark.parametrize("head", ["damaged", "lost"])
+@virtual
+async def test_a_checkout_older_than_the_history_passes_the_reset_at_which_it_begins(head, reset):
+    with World(tuning=ON_REQUEST) as world:
+        a, old, asleep = await idle(world, "a", "old", "asleep")
+        await old.db.put("first", 1)
+        await asleep.db.sync()
+        await fill(a.db, 10)
+        if reset == "recovery":
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        else:
+            await (bulk_import(a.db, {f"i/{n}": n for n in range(70)}) if reset == "import" else a.db.rewind(5))
+        await a.db.gc(keep_history=0)
+        await a.db.put("after", 1)
+        expected = await records(a.db)
+        await fill(a.db, 20, prefix="sealing it")
+        world.bucket.delete("head") if head == "lost" else world.bucket.write("head", world.bucket.read("head")[1:])
+        await recover_to(old, None)
+        assert expected.items() <= (await joined_records(world)).items()
+
+
+@pytest.mark.parametrize("second_target", [NEW, THIRD])
+@pytest.mark.parametrize("only_in", ["the old head", "the first checkout"])
+@virtual
+async def test_another_checkout_finishes_a_recovery_with_all_that_the_first_had(only_in, second_target):
+    with World(tuning=ON_REQUEST) as world:
+        a, b, c = await idle(world, "a", "b", "c")
+        await fill(a.db, 2)
+        expected = await records(a.db)
+        if only_in == "the old head":
+            world.bucket.write("head", world.bucket.read("head")[:-1])
+        else:
+            world.bucket.delete("head")
+        await die_before_opening(world, b if only_in == "the old head" else a, NEW)
+        if only_in == "the old head":
+            world.bucket.place(NEW).objects.clear()
+        await recover_to(c, second_target)
+        assert await joined_records(world) == expected
+
+
+@pytest.mark.parametrize("segments", ["kept", "deleted"])
+@virtual
+async def test_a_second_run_does_not_go_over_to_the_history_that_the_first_discarded(segments):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await forked(world, 3, 12)
+        await b.db.snapshot()
+        held = await kept_records(a)
+        await die_before_opening(world, a, NEW, discard=True)
+        for key in world.bucket.keys("lineages/") if segments == "deleted" else ():
+            if "/segments/" in key or "/heads/" in key:
+                world.bucket.delete(key)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, NEW)
+        await recover_to(a, NEW, discard=True)
+        assert await joined_records(world) == held
+
+
+@virtual
+async def test_a_discarded_rewind_vouches_for_no_checkout():
+    with World(tuning=ON_REQUEST) as world:
+        a, b, c = await idle(world, "a", "b", "c")
+        await a.db.put("base", 1)
+        earlier = dict(world.bucket.objects)
+        await a.db.put("slip", 1)
+        await a.db.rewind(1)
+        await fill(a.db, 40)
+        world.bucket.objects = earlier
+        await b.db.put("order", "paid")
+        await b.db.put("slip", 2)
+        await c.db.rewind(2)
+        await recover_to(a, None, discard=True)
+        with pytest.raises(Diverged):
+            await b.db.sync()
+        assert "order" in await kept_records(b)
+
+
+@pytest.mark.parametrize("since", [2, 60])
+@pytest.mark.parametrize("loss", ["rolled back", "lost after a rewind"])
+@virtual
+async def test_a_checkout_that_is_only_behind_catches_up(loss, since):
+    with World(tuning=ON_REQUEST) as world:
+        a, asleep = await idle(world, "a", "asleep")
+        await asleep.db.put("first", 1)
+        await a.db.put("second", 1)
+        earlier = dict(world.bucket.objects)
+        if loss != "rolled back":
+            await a.db.rewind(1)
+        await fill(a.db, since)
+        if loss == "rolled back":
+            world.bucket.objects = earlier
+        else:
+            world.bucket.delete("head")
+        await recover_to(a, None)
+        assert await records(asleep.db) == await records(a.db)
+
+
+@virtual
+async def test_a_rehearsal_on_another_server_leaves_its_checkout_a_member_of_the_store():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await a.db.put("before", 1)
+        await recover_to(a, NEW, endpoint=FAR, force=True)
+        await b.db.put("after", 1)
+        with pytest.raises(Conflict, match="healthy"):
+            await recover_to(a, None)
+        assert await records(a.db) == await records(b.db)
+
+
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_a_checkout_of_a_rehearsal_does_not_take_the_store_for_rolled_back(target):
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await a.db.put("real", 1)
+        await recover_to(a, HOME, endpoint=FAR, force=True)
+        await (await start_at(world, "drill", HOME, FAR, follow=False)).db.delete("real")
+        before = head_of(world)
+        with pytest.raises(Conflict, match=f"last followed {HOME} on {FAR}"):
+            await recover_to(await world.start("drill", follow=False), target)
+        assert head_of(world) == before
+
+
+@pytest.mark.parametrize("folder", ["parts", "snapshots"])
+@virtual
+async def test_a_recovery_replays_a_backup_whose_snapshot_is_damaged(folder):
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = await idle(world, "a", "behind")
+        await fill(a.db, 30)
+        await a.db.snapshot()
+        expected, place = await records(a.db), world.bucket.place(BACKUP)
+        await a.db.backup(BACKUP)
+        world.bucket.objects.clear()
+        for key in place.keys("lineages/"):
+            if f"/{folder}/" in key:
+                place.write(key, place.read(key)[::-1])
+        await recover_to(behind, BACKUP)
+        assert await joined_records(world) == expected
