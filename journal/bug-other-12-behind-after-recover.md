@@ -1,14 +1,18 @@
-# other-12: behind after recover
+# other-12: after `recover`, a checkout that is only behind exits 10
 
-State: open
+State: fixed
 
-Found by: the `suspects` and `operator` testers, which are models.
+**Found by** the testers of suspected bugs and of the operator's tools, both models.
 
-Showed: After `recover`, a checkout that was only behind can be refused as diverged.
+**Showed.** It happened after a rollback of more rounds than a checkout holds, and when `head` was lost after a rewind.
 
-Cause: `resets/recovery.py` keeps only the part of the trail and the lineages that the recovering checkout can show.
+**Cause.** Every round of a rolled-back `head` that the checkout could not match was disputed. And the list of earlier
+lineages was lost with `head`.
 
-No fix has been made. Meanwhile: `export --offline`, then `join --set-aside`.
+**Fix.** A `head` that the records show to be an earlier state disputes nothing, and the trail decides over the recent
+rounds. Earlier lineages are taken from the checkout's rounds and from the names of objects.
 
-Test: `test_a_checkout_that_slept_through_a_rewind_catches_up_after_a_recovery`,
-`test_a_checkout_that_is_behind_a_rollback_catches_up_after_a_recovery`, in `tests/known_issues/`, expected to fail.
+**Cost.** A checkout that cannot be proven a prefix keeps its old copy as it catches up. If the objects are lost too,
+one from before an old rewind must still be set aside.
+
+**Test.** In `tests/copies/test_left_out.py`, `test_a_checkout_that_is_only_behind_catches_up`.
