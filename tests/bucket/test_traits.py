@@ -230,3 +230,18 @@ def test_a_backup_and_a_moved_store_are_encrypted_as_their_origin(store, url, fo
     assert (
         store.read(f"{url}/backup/traits") == store.read(f"{url}/second/traits") == with_checksum(b'{"sse":"AES256"}')
     )
+
+
+@pytest.mark.parametrize("fault, sse", [("require_sse", "AES256"), ("bare_if_match", None)])
+def test_a_move_back_to_a_cleared_place_stores_its_traits_again(store, url, folders, fault, sse):
+    store.set_faults([Fault(fault)])
+    [path] = checkouts(first := f"{url}/first", folders, 1, sse=sse)
+    traits = store.read(f"{first}/traits")
+    with bucketlog.open(path, follow=False) as db:
+        db.move(f"{url}/second")
+        for key in store.list(f"{first}/"):
+            if key != f"{first}/head":
+                store.delete(key)
+        db.move(first)
+        db.put("k", 1)
+    assert store.read(f"{first}/traits") == traits

@@ -8,6 +8,7 @@ from places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_p
 from upkeep_helpers import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, records, until
 
 from bucketlog import Conflict, Corrupt, Error, InvalidInput, JoinRefused, LeaseHeld, NotLive, Unavailable
+from bucketlog.history.outputs import wrap_chunk
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -59,7 +60,7 @@ async def test_a_later_backup_sends_only_what_is_new_and_forgets_what_the_store_
         await a.db.backup(BACKUP)
         world.bucket.requests.clear()
         assert (await a.db.backup(BACKUP)).objects == 0 and first.objects > 15
-        assert not [sent for sent in world.bucket.requests if "/parts/" in sent.key or sent.method == "PUT"]
+        assert not [sent for sent in world.bucket.requests if sent.method == "PUT"]
         b = await start_at(world, "b", BACKUP)
         await a.db.delete("attached")
         await a.db.snapshot()
@@ -91,6 +92,45 @@ async def test_the_next_backup_mends_the_copy(folder, harm):
         key = next(key for key in place.keys("lineages/") if f"/{folder}/" in key)
         place.delete(key) if harm == "deleted" else place.write(key, place.read(key)[::-1])
         assert (await a.db.backup(BACKUP)).objects == 1 and place.read(key) == world.bucket.read(key)
+
+
+@pytest.mark.parametrize("errand", ["backup", "move"])
+@pytest.mark.parametrize("folder", ["parts", "segments", "attachments", "snapshots", "output"])
+@virtual
+async def test_an_object_that_has_rotted_under_its_old_date_and_etag_is_sent_again(folder, errand):
+    with World(tuning=ON_REQUEST) as world:
+        a, place = await world.start("a"), world.bucket.place(BACKUP)
+        await varied(a.db)
+        world.bucket.write(f"output/{'0' * 32}/{10**6:015d}/000000", wrap_chunk(b"output"))
+        for _ in range(2):
+            await a.db.backup(BACKUP)
+            await asyncio.sleep(2)
+            await a.db.put("later", 1)
+        key = next(key for key in place.keys("") if f"{folder}/" in key)
+        place.objects[key] = place.objects[key]._replace(body=place.read(key)[::-1])
+        await getattr(a.db, errand)(BACKUP)
+        assert place.read(key) == world.bucket.read(key)
+
+
+@pytest.mark.parametrize("drill, endpoint", [(THIRD, None), (HOME, FAR)])
+@virtual
+async def test_a_rehearsal_takes_over_neither_the_backup_nor_a_forwarding_address(drill, endpoint):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await fill(a.db, 5)
+        await a.db.move(NEW)
+        await a.db.move(HOME)
+        await a.db.backup(BACKUP)
+        await recover_to(await start_at(world, "b", BACKUP, follow=False), drill, endpoint=endpoint, force=True)
+        db = (await start_at(world, "drill", drill, endpoint)).db
+        await db.put("rehearsal", 1)
+        await db.snapshot()
+        await db.gc(keep_history=0)
+        before = [contents(world.bucket.place(url)) for url in (BACKUP, NEW)]
+        for errand, url in (db.backup, BACKUP), (db.move, BACKUP), (db.move, NEW):
+            with pytest.raises(JoinRefused):
+                await errand(url, endpoint=a.bucket.endpoint)
+        assert [contents(world.bucket.place(url)) for url in (BACKUP, NEW)] == before
 
 
 @pytest.mark.parametrize("where", ["in the store", "as it is stored"])

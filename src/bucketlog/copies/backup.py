@@ -1,7 +1,7 @@
 """Keeps a copy of everything that `head` refers to at another place, under a `head` that takes no write.
 
-Objects never change, so only new ones are sent, and `head` goes last. The copy is pruned by the floor rule, which
-spares whatever a later `head` can need. So backups may be killed, or race one another, at any step.
+Objects never change, so only new or damaged ones are sent, and `head` goes last. The copy is pruned by the floor rule,
+which spares whatever a later `head` can need. So backups may be killed, or race one another, at any step.
 """
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -15,7 +15,7 @@ from bucketlog.bucket.client import BucketClient, DamagedObject, Deadline, Missi
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
-from bucketlog.errors import Diverged, JoinRefused
+from bucketlog.errors import Corrupt, Diverged, JoinRefused
 from bucketlog.jobs.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.protocol import divergence, names
@@ -24,10 +24,10 @@ from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest
-from bucketlog.protocol.places import Home, backup_head
+from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
-from bucketlog.resets.outputs import list_outputs, send_outputs
-from bucketlog.resets.standing import Standing, examine, occupied, replace_head
+from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
+from bucketlog.resets.standing import Standing, examine, leads_to, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.tasks import Progress, in_lanes, run_all, unreported
@@ -59,7 +59,6 @@ class Copier:
         self._to = to
         self._progress = progress or unreported
         self._listed: dict[str, Listed] = {}  # at the target
-        self._trusted: dict[str, int] = {}  # the sizes of those that are unchanged since a backup verified them
         self._sound: set[str] = set()
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
@@ -73,7 +72,7 @@ class Copier:
         retry, to = Retry(self._to.env), self._to
         while True:
             found = await self._reserve(reopens)
-            await self.survey(found)
+            await self.survey()
             head = await self._on_newest(self.copy)
             await self.copy_outputs()
             here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
@@ -86,11 +85,9 @@ class Copier:
                 raise to.unavailable(f"replace the head of {to.bucket.url}, since other backups keep coming first")
             await retry.pause()
 
-    async def survey(self, found: Standing) -> None:
+    async def survey(self) -> None:
         entries = [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
         self._listed = {entry.key: entry for entry in entries}
-        if found.is_backup and found.head and (published := await self._to.listed(names.HEAD)):
-            self._trusted = {entry.key: entry.size for entry in entries if entry.modified < published.modified}
 
     def lacking_bytes(self, head: Head) -> int:
         refs: list[SnapshotRef | SegmentRef] = [*head.index.snapshots, *head.index.segments]
@@ -121,13 +118,11 @@ class Copier:
         return head
 
     async def copy_outputs(self, prefixes: Iterable[str] = (names.OUTPUTS,)) -> None:
-        def is_there(entry: Listed) -> bool:
-            there = self._listed.get(entry.key)
-            return bool(there and there.etag == entry.etag) or self._trusted.get(entry.key) == entry.size
-
         self.outputs_commit = self._checkout.position.commit
         listed = await list_outputs(self._source, prefixes)
-        lacking = [entry for key, entry in listed.items() if key not in self._sound and not is_there(entry)]
+        there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
+        self._sound.update(await sound_outputs(self._to, there))
+        lacking = [entry for key, entry in listed.items() if key not in self._sound]
         for entry in await send_outputs(self._source, self._to, lacking):
             self._sound.add(entry.key)
             self._count(entry.size)
@@ -147,6 +142,7 @@ class Copier:
     async def _reserve(self, reopens: bool) -> Standing:
         """A place that holds nothing but an earlier state of this store."""
         to, retry, deadline = self._to, Retry(self._to.env), Deadline(self._to.env, self._to.patience_s)
+        is_tested = False
         while (found := await examine(to)).replaces == CREATE:
             if await has_remains(to):
                 if (found := await examine(to)).store_id:  # another backup came first
@@ -154,28 +150,40 @@ class Copier:
                 raise occupied(to.bucket, "the remains of a store")
             await require_no_strangers(to)
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
+            is_tested = True
             if not await replace_head(to, CREATE, backup_head(self._store_id)):
                 if not deadline.left_s():
                     raise to.unavailable(f"write to {to.bucket.url}")
                 await retry.pause()
         if found.store_id != self._store_id:
             raise occupied(to.bucket, "another store" if found.store_id else "a damaged head")
-        if found.forward and not (reopens and found.forward.round < (await self._checkout.sync()).round):
+        if found.forward and not (reopens and await self._has_left(found.forward)):
             raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")
         if found.head:
             await self._require_earlier_copy(found, found.head)
+        # The test also stores the place's traits, which may have been deleted since, or copied from another server.
+        if not is_tested and (reopens or not found.is_backup):
+            await require_conditional_writes(to.bucket, to.env, to.patience_s)
         return found
+
+    async def _has_left(self, forward: Forward) -> bool:
+        """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""
+        ours = await self._checkout.head()
+        is_heir = leads_to(self._to.bucket, forward, self._source.bucket) or not _was_recovered(ours, forward.round)
+        return is_heir and forward.round < ours.position.round
 
     async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
         to = self._to
-        if not found.is_backup:
-            # The anchor also gives away the store itself, reached by another name for its bucket.
-            if (home := await original_of(to, found.home)) is None or await anchored_at(to) == home.anchored_at:
-                raise occupied(to.bucket, "a store that takes writes")
-            await require_conditional_writes(to.bucket, to.env, to.patience_s)
+        # The anchor also gives away the store itself, reached by another name for its bucket.
+        if not found.is_backup and (
+            (home := await original_of(to, found.home)) is None or await anchored_at(to) == home.anchored_at
+        ):
+            raise occupied(to.bucket, "a store that takes writes")
 
         async def is_prefix(ours: Head) -> bool:
             _require_history_kept(to, theirs, ours)
+            if _was_recovered(ours, theirs.position.round):
+                await self._require_same_home(theirs)
             with suppress(Diverged):
                 divergence.require_not_ahead(theirs.position, ours.position)
                 return await self._checkout.is_proven_prefix(theirs.position, ours)
@@ -183,6 +191,11 @@ class Copier:
 
         if not await self._on_newest(is_prefix):
             raise occupied(to.bucket, f"commits up to {theirs.position.commit} that may not be in this store's log")
+
+    async def _require_same_home(self, theirs: Head) -> None:
+        """A store that was recovered elsewhere may be a rehearsal, while the copy's own store is still live."""
+        if (home := theirs.index.home) and await original_of(self._source, replace(home, is_backup=False)):
+            raise occupied(self._to.bucket, f"a copy of the store at {home.url}, from before this one was recovered")
 
     async def _on_newest(self, work: Callable[[Head], Awaitable[T]]) -> T:
         """Starts again whenever upkeep overtakes it, for as long as it gets further."""
@@ -199,23 +212,20 @@ class Copier:
                 await retry.pause()
 
     async def _copy_part(self, ref: PartRef) -> None:
-        if self._trusted.get(ref.key) != ref.size:
-            await self._copy(ref.key, ref.verified)
+        await self._copy(ref.key, ref.verified)
         self._note_sound(ref)
 
     async def _copy_segment(self, ref: SegmentRef) -> None:
-        if self._trusted.get(ref.key) != ref.size or ref.oldest_attachment is not None:
-            self._note_attachments(await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
-        outline = names.outline_of(ref.key)
-        if outline not in self._trusted and ref.size >= self._to.env.tuning.outlined_bytes:
+        self._note_attachments(await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
+        if ref.size >= self._to.env.tuning.outlined_bytes:
             with suppress(Missing, DamagedObject):  # it only speeds up reading the history
-                await self._copy(outline, partial(unwrap, Kind.OUTLINE, self._store_id))
+                await self._copy(names.outline_of(ref.key), partial(unwrap, Kind.OUTLINE, self._store_id))
         self._note_sound(ref)
 
     def _note_attachments(self, frames: list[Frame]) -> None:
         for frame in frames:
             for note in frame.notes() if frame.has_attachments else ():
-                if (key := note.attachment) and key not in self._sound and key not in self._trusted:
+                if (key := note.attachment) and key not in self._sound:
                     self._attached[key] = frame.round, note.outline.size if note.outline else _SMALL_BYTES
 
     async def _copy_attachments(self, head: Head, frames: list[Frame]) -> None:
@@ -233,8 +243,8 @@ class Copier:
     async def _copy(self, key: str, check: Callable[[bytes], T]) -> T:
         """What `check` makes of the object, as it is read back from the target."""
         if key in self._listed:
-            with suppress(Missing, DamagedObject):
-                return await self._to.read(key, check)
+            with suppress(Missing, Corrupt):  # rot keeps the date and the ETag, and sending it again does no harm
+                return check(await self._to.read(key, bytes))
         await self._send(key, check)
         return await self._to.read(key, check)
 
@@ -250,6 +260,10 @@ class Copier:
         self._sound.add(ref.key)
         self._done_bytes += ref.size
         self._progress(self._done_bytes, self._total_bytes)
+
+
+def _was_recovered(head: Head, since_round: int) -> bool:
+    return any(each.cause == "recover" and each.fork and each.fork.round >= since_round for each in head.index.lineages)
 
 
 def _require_history_kept(to: BucketClient, theirs: Head, ours: Head) -> None:

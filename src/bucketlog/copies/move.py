@@ -141,7 +141,8 @@ class _Mover:
         return handover
 
     async def _resume(self, last: Head) -> Home:
-        await self._copier.survey(await self._require_waiting(last.position.round))
+        await self._require_waiting(last.position.round)
+        await self._copier.survey()
         return await new_home(self._to)
 
     async def _close(self, fences: Sequence[Fence]) -> Handover:

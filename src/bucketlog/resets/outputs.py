@@ -1,11 +1,12 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.errors import Corrupt
-from bucketlog.history.outputs import read_output
+from bucketlog.history.outputs import END, check_end, read_output, unwrap_chunk
 from bucketlog.protocol import names
 from bucketlog.tasks import in_lanes
 
@@ -22,6 +23,20 @@ async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OU
 
     await in_lanes(prefixes, add, _LISTING_LANES)
     return found
+
+
+async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list[str]:
+    """The keys of those that this place holds too, as their own checksums show."""
+    sound = []
+
+    async def read(entry: Listed) -> None:
+        with suppress(Missing, Corrupt):
+            data = await client.read(entry.key, bytes)
+            if len(data) == entry.size and (check_end(data) if entry.key.endswith(END) else unwrap_chunk(data)):
+                sound.append(entry.key)
+
+    await in_lanes(entries, read, _LANES)
+    return sound
 
 
 async def send_outputs(source: BucketClient, to: BucketClient, entries: Iterable[Listed]) -> list[Listed]:
