@@ -249,3 +249,34 @@ async def test_a_recovery_replays_a_backup_whose_snapshot_is_damaged(folder):
                 place.write(key, place.read(key)[::-1])
         await recover_to(behind, BACKUP)
         assert await joined_records(world) == expected
+
+
+@virtual
+async def test_commits_that_a_wrong_clock_dated_ahead_are_not_taken_for_later_ones():
+    with World(tuning=ON_REQUEST) as world:
+        world.bucket.clock_error_s = 86400
+        await fill((await world.start("wrong", follow=False)).db, 10)
+        world.bucket.clock_error_s = 0
+        await asyncio.sleep(2)
+        [a] = await idle(world, "a")
+        await fill(a.db, 40)
+        for ref in head_of(world).index.segments[1:]:
+            world.bucket.delete(ref.key)
+        world.bucket.delete("head")
+        assert (await recover_to(a, None)).from_commit == 50
+
+
+@virtual
+async def test_a_snapshot_with_the_checkouts_own_records_leads_on_to_later_commits():
+    with World(tuning=ON_REQUEST) as world:
+        a, old = await idle(world, "a", "old")
+        await old.db.put("first", 1)
+        await a.db.put("undone", 1)
+        await a.db.rewind(1)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        await a.db.put("after", 1)
+        await fill(a.db, 20, prefix="sealing it")
+        world.bucket.delete("head")
+        await recover_to(old, None)
+        assert "after" in await joined_records(world)

@@ -4,7 +4,7 @@ import threading
 from collections.abc import Sequence
 from itertools import compress
 
-from bucketlog.checkout import LocalView, Stretch
+from bucketlog.checkout import Checkout, LocalView, Stretch
 from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Lineage
@@ -16,12 +16,13 @@ from bucketlog.protocol.records import END, SYSTEM
 class Ancestry:
     """The rounds that the local copy is known to have come through."""
 
-    def __init__(self, held: Position, recent: Sequence[Frame]) -> None:
+    def __init__(self, checkout: Checkout) -> None:
+        self._clock = checkout.client.clock
         self._stretches: list[Stretch] = []
         self._last: Position | None = None
         self.lineages: dict[bytes, Lineage] = {}  # oldest first
         self.is_contradicted = False  # some of those rounds have been seen with other contents
-        self.add(held, recent)
+        self.add(checkout.position, checkout.recent_frames())
 
     def add(self, held: Position, frames: Sequence[Frame]) -> None:
         """The copy has come to `held`, and these were its last rounds."""
@@ -43,28 +44,28 @@ class Ancestry:
         return next((each.has(round, chain) for each in known), None)
 
     def compare(self, theirs: Stretch) -> None:
-        self.is_contradicted |= any(_differ(ours, theirs) for ours in self._stretches)
+        """Rounds that lead up to a known one are known too, so show it the newest first."""
+        for ours in self._stretches:
+            if (last := min(ours.last_round, theirs.last_round)) >= max(ours.first_round, theirs.first_round):
+                marks = theirs.marks[: (last + 1 - theirs.first_round) * MARK_BYTES]
+                if not ours.has(last, marks[-MARK_BYTES:]):
+                    self.is_contradicted = True
+                elif self.has(theirs.first_round, marks) is None:
+                    self._stretches.append(Stretch(theirs.first_round, marks))
+                    return
+
+    def is_later(self, at: Position, than: Position) -> bool:
+        """If so, `than` does not descend from `at`: neither the log's size nor a true time ever goes back."""
+        return at.log_bytes > than.log_bytes or than.time < at.time == self._clock.credible(at.time)
 
 
 def stretch_of(frames: Sequence[Frame]) -> Stretch:
     return Stretch.ending_at(frames[-1].round, [frames[0].previous, *(frame.chain for frame in frames)])
 
 
-def _differ(one: Stretch, other: Stretch) -> bool:
-    last = min(one.last_round, other.last_round)
-    if last < max(one.first_round, other.first_round):
-        return False
-    return not one.has(last, other.marks[(last - other.first_round) * MARK_BYTES :])
-
-
 def of_unknown_origin(id: bytes) -> Lineage:
     """With no fork, it proves nothing about a checkout that is on an earlier one."""
     return Lineage(id, None, "init")
-
-
-def is_later(at: Position, than: Position) -> bool:
-    """Neither time nor the log's size ever goes back, even in a recovery. So then `than` does not descend from `at`."""
-    return at.time > than.time or at.log_bytes > than.log_bytes
 
 
 def descends(newer: LocalView, older: LocalView, stop: threading.Event) -> bool | None:

@@ -10,7 +10,7 @@ from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.ancestry import Ancestry, descends, is_later
+from bucketlog.resets.ancestry import Ancestry, descends
 from bucketlog.snapshots.folding import in_thread
 
 
@@ -41,9 +41,10 @@ class LeftOut:
     def note_remains(self, url: str, tip: Position, held: Position) -> None:
         """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
         is_ours = self._ancestry.has(tip.round, tip.chain)
-        was_recovered_since = tip.round + RECOVERY_GAP <= held.round
         if is_ours is None:
-            is_ours = was_recovered_since or not (is_later(tip, held) or 0 < tip.round - held.round < RECOVERY_GAP)
+            was_recovered_since = tip.round + RECOVERY_GAP <= held.round
+            is_ahead = 0 < tip.round - held.round < RECOVERY_GAP  # an unfinished recovery's snapshot only seems so
+            is_ours = was_recovered_since or not (is_ahead or self._ancestry.is_later(tip, held))
         if not is_ours:
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
@@ -69,7 +70,11 @@ class LeftOut:
         at = head.position
         if not at.commit or _state(at) == _state(held) or self._shared(head)[1] == at.commit:
             return True
-        if at.round > held.round or is_later(at, held) or self._ancestry.has(at.round, at.chain) is False:
+        if (
+            at.round > held.round
+            or self._ancestry.is_later(at, held)
+            or self._ancestry.has(at.round, at.chain) is False
+        ):
             return False
         return self._proofs.get(at)
 

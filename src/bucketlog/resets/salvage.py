@@ -19,7 +19,7 @@ from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.ancestry import Ancestry, descends, is_later, of_unknown_origin, stretch_of
+from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.tasks import in_lanes
 
@@ -46,7 +46,7 @@ class Salvage:
         self._spans: list[_Span] = []
         self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
         self._listed: dict[str, float] = {}  # with their dates
-        self.ancestry = Ancestry(checkout.position, checkout.recent_frames())
+        self.ancestry = Ancestry(checkout)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
@@ -162,7 +162,7 @@ class Salvage:
         self._compare_spans()
 
     def _compare_spans(self) -> None:
-        for span in self._spans:
+        for span in sorted(self._spans, key=lambda span: -span.last):
             self.ancestry.compare(span.marks)
 
     async def _apply(self, frames: list[Frame]) -> None:
@@ -182,16 +182,20 @@ class Salvage:
         """By the newest that will do."""
         self._compare_spans()
         for bridge in sorted(bridges, key=lambda bridge: -bridge.position.round):
-            at, held = bridge.position, self._checkout.position
-            is_older_lineage = at.lineage != held.lineage and self.first_rounds.get(at.lineage, at.round) <= held.round
-            # A recovery that did not finish leaves a snapshot too, which is of use only if it came further.
-            adds_nothing = not bridge.frames and (at.digest == held.digest or not is_later(at, held))
-            if not (is_older_lineage or (adds_nothing and at.lineage != held.lineage)):
+            held = self._checkout.position
+            if self._may_be_of_use(bridge.position, held):
                 index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
                 async with self._unless_lost():
                     if await self._leap_to(replace(bridge, index=index)):
                         return True
         return False
+
+    def _may_be_of_use(self, at: Position, held: Position) -> bool:
+        if at.lineage != held.lineage and self.first_rounds.get(at.lineage, at.round) <= held.round:
+            return False  # that lineage began without the local copy
+        if at.round < held.round + RECOVERY_GAP or any(span.last >= at.round for span in self._spans):
+            return True
+        return at.digest != held.digest and self.ancestry.is_later(at, held)  # its recovery may never have finished
 
     async def _leap_to(self, head: Head) -> bool:
         checkout, held = self._checkout, self._checkout.position
@@ -212,7 +216,7 @@ class Salvage:
         """Where the log no longer proves it either way."""
         checkout, at = self._checkout, head.position
         held = (ours := checkout.view()).position
-        if self.ancestry.is_contradicted or is_later(held, at):
+        if self.ancestry.is_contradicted or self.ancestry.is_later(held, at):
             return False
         is_past_a_recovery = at.round >= held.round + RECOVERY_GAP
         if at.lineage != held.lineage and not is_past_a_recovery:  # a rewind, after which the records show nothing
