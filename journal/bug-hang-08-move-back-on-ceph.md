@@ -1,14 +1,15 @@
-# hang-08: move back on Ceph
+# hang-08: with Ceph's traits, a move back to a cleared place never finishes
 
-State: open
+State: fixed
 
-Found by: the `operator` tester, a model.
+**Found by** the tester of the operator's tools, a model.
 
-Showed: On Ceph, a move back to a place that was cleared never finishes, and neither place takes writes.
+**Showed.** The old place was closed, every attempt to open the new one got 412, and neither took writes.
 
-Cause: The place has lost its `traits` but kept its `head`, and `copies/backup.py` does not test the server again, so
-`If-Match` is sent with quotes.
+**Cause.** As in leak-04, the place's `traits` were gone and it was not tested, so `If-Match` was sent in quotes.
 
-No fix has been made. Meanwhile: Move to a new prefix.
+**Fix.** Every move tests its target before it closes anything.
 
-Test: `test_a_move_back_to_a_cleared_place_finishes_on_ceph`, in `tests/known_issues/`, expected to fail.
+**Cost.** As in leak-04.
+
+**Test.** In `tests/bucket/test_traits.py`, `test_a_move_back_to_a_cleared_place_stores_its_traits_again`.

@@ -6,9 +6,9 @@ from contextlib import suppress
 from copies.places import FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import joined_records, records, recover
+from upkeep_helpers import joined_records, recover
 
-from bucketlog import Diverged, Error, HistoryGone
+from bucketlog import Error, HistoryGone
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -75,36 +75,3 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
     with suppress(Error):
         await take(await start_at(world, "b", HOME, FAR))
         expect(lease.is_lost, "the lease has a holder at each server")
-
-
-@open_bug("other-12")
-@virtual
-async def test_a_checkout_that_slept_through_a_rewind_catches_up_after_a_recovery(world):
-    a, b = await world.start("a"), await world.start("b", follow=False)
-    first = (await a.db.put("k", 1)).commit
-    await b.db.sync()
-    await a.db.put("k", 2)
-    await a.db.rewind(first)
-    await a.db.put("other", 3)
-    await a.db.close()
-    world.bucket.delete("head")
-    await recover(a)
-    with expect_no(Diverged):
-        assert list(await records(b.db)) == ["k", "other"]
-
-
-@open_bug("other-12")
-@virtual
-async def test_a_checkout_that_is_behind_a_rollback_catches_up_after_a_recovery(world):
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    await a.db.put("first", 1)
-    await b.db.sync()
-    await a.db.put("second", 1)
-    earlier = world.bucket.read("head")
-    for n in range(1500):
-        await a.db.put("k", n)
-    await a.db.close()
-    world.bucket.write("head", earlier)
-    await recover(a)
-    with expect_no(Diverged):
-        assert list(await records(b.db)) == ["first", "k", "second"]

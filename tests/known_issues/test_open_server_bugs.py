@@ -13,20 +13,6 @@ import bucketlog
 from bucketlog_lab.store import Fault
 
 
-@open_bug("hang-08")
-def test_a_move_back_to_a_cleared_place_finishes_on_ceph(store, url, tmp_path):
-    store.set_faults([Fault("bare_if_match")])
-    bucketlog.init(url, tmp_path)
-    with bucketlog.open(tmp_path, follow=False) as db:
-        db.put("k", 1)
-        db.move(f"{url}-second")
-    for key in store.list(f"{url}/"):
-        if not key.endswith("/head"):
-            store.delete(key)
-    with bucketlog.open(tmp_path, follow=False, timeout=10) as db, expect_no(bucketlog.Error, "412"):
-        db.move(url)
-
-
 @open_bug("other-09", always_shows=False)
 def test_a_lease_outlasts_a_resolver_that_fails(cli, store, monkeypatch):
     def no_answer(*_, **__):

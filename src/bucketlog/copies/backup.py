@@ -5,7 +5,7 @@ which spares whatever a later `head` can need. So backups may be killed, or race
 """
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -169,8 +169,18 @@ class Copier:
     async def _has_left(self, forward: Forward) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""
         ours = await self._checkout.head()
-        is_heir = leads_to(self._to.bucket, forward, self._source.bucket) or not _was_recovered(ours, forward.round)
-        return is_heir and forward.round < ours.position.round
+        if forward.round >= ours.position.round:
+            return False
+        return not _was_recovered(ours, forward.round) or await self._leads_here(self._to, forward)
+
+    async def _leads_here(self, place: BucketClient, forward: Forward) -> bool:
+        if leads_to(place.bucket, forward, self._source.bucket):
+            return True
+        if forward.endpoint not in (None, self._source.bucket.endpoint):
+            return False
+        async with aclosing((place if forward.endpoint is None else self._source).at(forward.url)) as onward:
+            later = (await examine(onward)).forward
+            return later is not None and later.round > forward.round and await self._leads_here(onward, later)
 
     async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
         to = self._to
