@@ -1,13 +1,16 @@
-# job-22: retry drops delay
+# job-22: a delayed job that is retried with its dependency runs at once
 
-State: open
+State: fixed
 
-Found by: the `field` tester, a model.
+Found by: the tester `field`, a model.
 
-Showed: A delayed job that is retried with its failed dependency runs at once.
+Showed: A deploy that was submitted with a delay of 8 hours ran seconds after `job retry --since 1h`.
 
-Cause: `jobs/ledger.py` makes a retried job due now, although it never started.
+Cause: A job's `due_at` was dropped when it was cancelled, and every retry made a job due.
 
-No fix has been made. Meanwhile: Retry the dependency alone, and submit the delayed job anew.
+Fix: A job that ends without having started keeps its `due_at`, and a retry restores it. Only a retry of a pending job
+ends a delay.
 
-Test: `test_a_job_that_is_retried_with_its_dependency_keeps_its_delay`, in `tests/known_issues/`, expected to fail.
+Cost: A cancelled job's record may have a `due_at`.
+
+Test: `test_a_job_that_is_brought_back_waits_out_its_delay` in `tests/jobs/test_job_starts.py`.

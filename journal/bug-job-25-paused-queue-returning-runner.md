@@ -1,14 +1,16 @@
-# job-25: paused queue returning runner
+# job-25: a runner that was cut off at its claim starts a job of a paused queue
 
-State: open
+State: fixed
 
-Found by: the `record` tester, a model.
+Found by: the tester `record`, a model.
 
-Showed: A runner that was cut off as it claimed a job starts it on its return, though the queue has been paused.
+Showed: The claim landed unheard, the queue was paused, and the lease ended. On its return the runner started the job
+for the first time.
 
-Cause: `jobs/custody.py` regains the job's lease without asking whether its queue is paused.
+Cause: Taking an attempt back does not look at the queue, since a job that is running may go on.
 
-No fix has been made. Meanwhile: After `queue pause`, also cancel jobs that must not start.
+Fix: If it had to take back a job that it has not started, it looks, and hands the job back with no attempt used.
 
-Test: `test_a_runner_that_was_cut_off_at_its_claim_starts_no_job_of_a_paused_queue`, in `tests/known_issues/`, expected
-to fail.
+Cost: None known.
+
+Test: `test_a_runner_that_was_cut_off_at_its_claim_starts_no_job_of_a_paused_queue` in `tests/jobs/test_job_starts.py`.

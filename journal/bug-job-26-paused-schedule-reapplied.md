@@ -1,13 +1,15 @@
-# job-26: paused schedule reapplied
+# job-26: a paused schedule runs again after it is removed and applied again
 
-State: open
+State: fixed
 
-Found by: the `field` tester, a model.
+Found by: the tester `field`, a model.
 
-Showed: A paused schedule runs again if it is removed and then applied again.
+Showed: After a rollback and a new release, a schedule that nobody had resumed submitted 5 jobs in 5 s.
 
-Cause: `jobs/schedule_changes.py` keeps one state for both paused and removed.
+Cause: One field held both states, so `removed` replaced `paused`.
 
-No fix has been made. Meanwhile: Pause it again after the `apply`.
+Fix: A removed schedule's record says whether it `was_paused`, and it then comes back paused.
 
-Test: `test_a_paused_schedule_stays_paused_through_a_release_without_it`, in `tests/known_issues/`, expected to fail.
+Cost: One more optional field in a schedule's record.
+
+Test: `test_a_paused_schedule_that_is_removed_comes_back_paused` in `tests/jobs/test_job_schedule_changes.py`.

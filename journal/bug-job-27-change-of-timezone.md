@@ -1,13 +1,16 @@
-# job-27: change of timezone
+# job-27: a change of zone silences a frequent schedule for hours
 
-State: open
+State: fixed
 
-Found by: the `field` tester, a model.
+Found by: the tester `field`, a model.
 
-Showed: Changing `timezone` can silence a schedule for hours if its hour is a step, such as `*/1`.
+Showed: A schedule with `*/1` for its hour was moved from Tokyo to UTC, and its next slot was in 9 hours.
 
-Cause: `jobs/cron.py` carries the last slot's local time into the new zone, unless the hour is exactly `*`.
+Cause: So that a daily job does not run twice, the local time of the last slot counts as past in the new zone. Only an
+hour of exactly `*` was exempt.
 
-No fix has been made. Meanwhile: Check `schedule list` after the change.
+Fix: When the zone changes, any schedule whose hour starts with `*` goes on from the instant of its last slot.
 
-Test: `test_a_change_of_timezone_does_not_silence_a_frequent_schedule`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_another_zone_does_not_silence_a_schedule_that_runs_all_day` in `tests/jobs/test_job_schedule_changes.py`.

@@ -1,14 +1,20 @@
-# job-34: Ctrl-C under lock
+# job-34: Ctrl-C under `lock` lets the calling script go on
 
-State: open
+State: fixed
 
-Found by: the `field` tester, a model.
+Found by: the tester `field`, a model.
 
-Showed: Ctrl-C under `lock` does not end the calling script, and misses a command whose output is redirected.
+Showed: After Ctrl-C during one site's deploy, a script deployed the next. A command whose output was redirected never
+got the signal.
 
-Cause: `supervisor/commands.py` lends the terminal only if input and output are both on it, so the script's shell never
-gets the signal. `lock` then exits 130, where a shell expects it to die of the signal.
+Cause: A command that has the terminal gets Ctrl-C alone, and one that lacks it got nothing. `lock` then exited 130,
+where a shell expects it to die of the signal.
 
-No fix has been made. Meanwhile: Use `set -e`, and redirect inside the command.
+Fix: In the foreground of a terminal, `lock` passes a first SIGINT on. If the command died of one that `lock` never got,
+`lock` sends it to its own process group. After releasing the lease it dies of SIGINT in place of exiting 130. Away from
+a terminal nothing changes.
 
-Test: `test_ctrl_c_under_lock_ends_the_calling_script`, in `tests/known_issues/`, expected to fail.
+Cost: At a terminal, a first SIGINT no longer lets the command finish. A command that handles Ctrl-C itself and exits
+leaves the script to go by its status.
+
+Test: `test_ctrl_c_ends_the_command_and_the_script_that_called_lock` in `tests/supervisor/test_lock_command.py`.

@@ -1,13 +1,15 @@
-# job-35: released jobs priority
+# job-35: jobs that one job releases start against their priority
 
-State: open
+State: fixed
 
-Found by: the `jobs` tester, a model.
+Found by: the tester `jobs`, a model.
 
-Showed: When one job releases several, the first to start may not have the highest priority.
+Showed: One job's end released priorities 100 and -100, and the lower ran first.
 
-Cause: `jobs/runner.py` claims a released job in the commit that ends its dependency, without comparing priorities.
+Cause: The completion carried the claim of the first of them by id.
 
-No fix has been made. Meanwhile: Use `after` where order matters.
+Fix: It takes the one with the highest priority.
 
-Test: `test_jobs_that_one_job_releases_start_by_priority`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_jobs_that_are_released_together_start_by_priority` in `tests/jobs/test_job_starts.py`.

@@ -1,13 +1,17 @@
-# job-36: delay cut short
+# job-36: a delay of 3 s ends after 2.2 s
 
-State: open
+State: fixed
 
-Found by: the `jobs` tester, a model.
+Found by: the tester `jobs`, a model.
 
-Showed: A job can start up to a second before its delay ends.
+Showed: Short scripts that submitted late in a second had their jobs start up to 0.9 s early.
 
-Cause: `jobs/submit.py` counts from the earliest time that the bucket's date allows, and that date has no fractions.
+Cause: A delay was counted from the earliest that the bucket's clock could be. Its dates are whole seconds, rounded
+either way, so it can be 2 s later.
 
-No fix has been made. Meanwhile: Add a second.
+Fix: A submission's delay is counted from the latest. A retry's backoff is still counted by its runner's own estimate.
 
-Test: `test_a_delay_is_never_cut_short`, in `tests/known_issues/`, expected to fail.
+Cost: A delayed job starts about 2 s late: after 4.8 to 5.1 s for a delay of 3 s.
+
+Test: `test_a_delay_counts_from_the_call_although_the_submitters_date_was_rounded_down` in
+`tests/jobs/test_job_starts.py`.

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from shell import PATIENCE_S, next_event, until
+from shell import COMMAND, PATIENCE_S, next_event, until
 from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
 
 RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
@@ -145,3 +145,14 @@ def test_a_filter_passes_on_what_the_job_printed(cli, teammate):
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     assert "one" in (shown := cli("job", "logs", "one").out) and "two" in shown
+
+
+def test_a_runner_takes_no_more_jobs_than_it_has_files_for(cli, teammate):
+    define(cli, task=script(GATED, attempts=1))
+    teammate.commit(submit=[{"name": "task"}] * 45)
+    limited = ["sh", "-c", 'ulimit -n 128; exec "$@"', "sh", *COMMAND]
+    runner, starts = cli.start("work", "-j", "45", "--until-idle", command=limited), cli.folder / "starts"
+    wait_for_warning(runner, "8 jobs at once")
+    until(lambda: starts.exists() and len(starts.read_text().split()) == 8)
+    (cli.folder / "open").touch()
+    assert runner.communicate(timeout=PATIENCE_S)[0] == b"Jobs: 45 done.\n"

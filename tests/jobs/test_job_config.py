@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from bucketlog import InvalidInput
-from bucketlog.jobs.definitions import read_config
+from bucketlog.jobs.definitions import JobDefinition, find_definitions, read_config
 
 GOOD = '[jobs.index]\ncommand = ["echo", "é"]\nschedule = "0 2 * * *"\ntimezone = "Europe/Paris"\n'
 
@@ -41,6 +41,13 @@ def test_a_bad_file_names_the_cause(tmp_path, content, message):
     (tmp_path / "bucketlog.toml").write_bytes(content)
     with pytest.raises(InvalidInput, match=message):
         read_config(tmp_path / "bucketlog.toml")
+
+
+def test_a_bare_function_keeps_the_files_settings(tmp_path):
+    (tmp_path / "bucketlog.toml").write_text("[jobs.deploy]\ncommand = ['x']\nattempts = 1\nqueue = 'production'")
+    whole, kept = JobDefinition(function=print), JobDefinition(function=print, attempts=1, queue="production")
+    assert find_definitions(tmp_path, tmp_path, None, {"deploy": print}) == {"deploy": kept}
+    assert find_definitions(tmp_path, tmp_path, None, {"deploy": whole}) == {"deploy": whole}
 
 
 def test_importing_the_package_loads_no_runner_code():

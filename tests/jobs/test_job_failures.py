@@ -7,8 +7,10 @@ from decimal import Decimal
 import pytest
 from job_world import outcomes, start_runner, until
 
-from bucketlog import Conflict, JobDefinition
+from bucketlog import Conflict, DiskError, JobDefinition
+from bucketlog.api.database import checkout_of
 from bucketlog.jobs import holds
+from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores
 from bucketlog.leases.election import SweeperElection
 from bucketlog.protocol import documents
@@ -187,3 +189,38 @@ async def test_a_number_and_a_boolean_are_different_arguments(world, one, other)
     assert not (await db.jobs.submit("job", "one", [one, {"b": 2.0, "a": 1}])).created
     with pytest.raises(Conflict, match="other arguments"):
         await db.jobs.submit("job", "one", [other, {"a": 1, "b": 2}])
+
+
+@virtual
+async def test_jobs_go_on_while_their_runner_cannot_open_a_file(world, starts, monkeypatch):
+    def short_of_files(*_):
+        raise OSError(24, "Too many open files")
+
+    db = await director(world)
+    await db.jobs.submit("job", "one", {"seconds": 30})
+    holder = await start_runner(world, "holder", starts.definition(), until_idle=True)
+    await until(lambda: starts)
+    with monkeypatch.context() as patch:
+        patch.setattr(Board, "catch_up", short_of_files)
+        await asyncio.sleep(20)
+    assert (await holder.working).done == len(starts) == 1
+
+
+@pytest.mark.parametrize("has_heir", [False, True])
+@virtual
+async def test_a_runner_whose_disk_stays_full_does_not_keep_its_job(world, starts, monkeypatch, has_heir):
+    def refuse(*_, **__):
+        raise DiskError("The disk is full.")
+
+    db = await director(world)
+    await db.jobs.submit("job", "one", {"seconds": 10})
+    holder = await start_runner(world, "holder", starts.definition(), ttl=10)
+    await until(lambda: starts)
+    await start_runner(world, "heir", starts.definition() if has_heir else {"other": starts.run}, ttl=10)
+    with monkeypatch.context() as patch:
+        patch.setattr(checkout_of(holder.db)._local, "append", refuse)
+        await db.put("k", 1)
+        await asyncio.sleep(120)
+        assert (await db.jobs.show("one")).state == ("done" if has_heir else "pending")
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["lost"] * has_heir + ["done"]
+    assert (await db.get("total")).value == 1

@@ -224,3 +224,31 @@ async def test_a_runner_that_lacks_the_zone_leaves_the_schedule_to_others(world,
     assert [each.timezone for each in await runner.db.schedules.list()] == ["America/Newer"]
     with pytest.raises(InvalidInput, match="zone data"):
         await runner.db.schedules.pause("job")
+
+
+@virtual
+async def test_a_paused_schedule_that_is_removed_comes_back_paused(world, starts):
+    db = (await apply_and_start(world, "a", jobs := starts.definition(schedule="* * * * *"))).db
+    await db.schedules.pause("job")
+    await db.apply(starts.definition())
+    await db.apply(jobs)
+    await asyncio.sleep(130)
+    assert ([each.state for each in await db.schedules.list()], starts) == (["paused"], [])
+    await db.schedules.resume("job")
+    await db.apply(starts.definition())
+    await db.apply(jobs)
+    await asyncio.sleep(60)
+    assert len(starts) == 1
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@virtual
+async def test_another_zone_does_not_silence_a_schedule_that_runs_all_day(world, starts, is_paused):
+    db = (await apply_and_start(world, "a", starts.definition(schedule="* */1 * * *", timezone="Asia/Tokyo"))).db
+    await asyncio.sleep(70)
+    if is_paused:
+        await db.schedules.pause("job")
+    await db.apply(starts.definition(schedule="* */1 * * *"))
+    await db.schedules.resume("job")
+    await asyncio.sleep(120)
+    assert times(starts) == ["08:01", "08:02", "08:03"]

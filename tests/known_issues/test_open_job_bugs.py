@@ -75,19 +75,6 @@ async def test_retry_since_takes_a_job_that_a_long_dependency_has_just_cancelled
     expect(await within(60, lambda: starts), f"only {retried} was retried")
 
 
-@open_bug("job-22")
-@virtual
-async def test_a_job_that_is_retried_with_its_dependency_keeps_its_delay(world, starts):
-    me = await world.start("me")
-    await me.db.jobs.submit("test", id="test")
-    await me.db.jobs.submit("job", id="deploy", after=["test"], delay=8 * HOUR_S)
-    await start_runner(world, "runner", failing_once() | starts.definition())
-    assert (await me.db.jobs.wait("deploy")).state == "cancelled"
-    await me.db.jobs.retry_many(since=world.bucket.time() - HOUR_S)
-    assert (await me.db.jobs.wait("test")).state == "done"
-    expect(not await within(60, lambda: starts), "the deploy ran 8 hours early")
-
-
 @open_bug("job-23")
 @virtual
 async def test_turns_under_a_limit_follow_the_order_of_submission(world, starts):
@@ -106,47 +93,6 @@ async def test_turns_under_a_limit_follow_the_order_of_submission(world, starts)
     expect(starts.ids == ["v1", "v2", "v3"], f"they ran as {starts.ids}")
 
 
-@open_bug("job-25")
-@virtual
-async def test_a_runner_that_was_cut_off_at_its_claim_starts_no_job_of_a_paused_queue(world, starts):
-    me = await world.start("me", max_staleness=0)
-    await start_runner(world, "other", failing_once(), ttl=5)
-    await start_runner(world, "runner", starts.definition(), ttl=5)
-    await asyncio.sleep(20)
-    claiming = world.bucket.inject("hold_reply", "PUT", "head", client="runner", count=1)
-    await me.db.jobs.submit("job", id="x")
-    await claiming.reached()
-    world.bucket.inject("outage", client="runner")
-    assert (await me.db.jobs.show("x")).state == "running"
-    await me.db.queues.pause("default")
-    while (await me.db.jobs.show("x")).state != "pending":
-        await asyncio.sleep(1)
-    assert not starts
-    world.bucket.heal()
-    expect(not await within(60, lambda: starts), "the job started while its queue was paused")
-
-
-@open_bug("job-26")
-@virtual
-async def test_a_paused_schedule_stays_paused_through_a_release_without_it(world, starts):
-    me, scheduled = await world.start("me"), starts.definition(schedule="* * * * *")
-    await me.db.apply(scheduled)
-    await me.db.schedules.pause("job")
-    await me.db.apply(starts.definition())
-    await me.db.apply(scheduled)
-    await start_runner(world, "runner", scheduled)
-    expect(not await within(180, lambda: starts), "the schedule ran, and nobody had resumed it")
-
-
-@open_bug("job-27")
-@virtual
-async def test_a_change_of_timezone_does_not_silence_a_frequent_schedule(world, starts):
-    runner = await apply_and_start(world, "runner", starts.definition(schedule="* */1 * * *", timezone="Asia/Tokyo"))
-    await until(lambda: len(starts) == 2, 300)
-    await runner.db.apply(starts.definition(schedule="* */1 * * *"))
-    expect(await within(300, lambda: len(starts) > 3), "a schedule for every minute was silent for five")
-
-
 @open_bug("job-28")
 @virtual
 async def test_a_bucket_whose_date_is_ahead_starts_no_job_early(world, starts):
@@ -155,18 +101,6 @@ async def test_a_bucket_whose_date_is_ahead_starts_no_job_early(world, starts):
     world.bucket.clock_error_s = DAY_S
     await start_runner(world, "runner", starts.definition())
     expect(not await within(60, lambda: starts), "the job ran 12 hours early")
-
-
-@open_bug("job-35")
-@virtual
-async def test_jobs_that_one_job_releases_start_by_priority(world, starts):
-    me = await world.start("me")
-    await me.db.jobs.submit("job", id="build", priority=1000)
-    await me.db.jobs.submit("job", id="hotfix", priority=100, after=["build"])
-    await me.db.jobs.submit("job", id="docs", priority=-100, after=["build"])
-    await me.db.work(starts.definition(), until_idle=True)
-    assert len(starts) == 3
-    expect(starts.ids == ["build", "hotfix", "docs"], f"they ran as {starts.ids}")
 
 
 @open_bug("hang-27")

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import time
@@ -47,31 +46,6 @@ def look_up(*_, flags=0, **__):
 socket.getaddrinfo = look_up
 bucketlog.cli.main()
 """
-
-
-@open_bug("job-34")
-def test_ctrl_c_under_lock_ends_the_calling_script(cli):
-    """A shell stops its script only if the command that it was waiting for died of the signal."""
-    lock = cli.start("lock", "deploy", "--", "sh", "-c", "echo $$ > pid; exec sleep 300")
-    until(lambda: (cli.folder / "pid").exists() and (cli.folder / "pid").read_text())
-    os.kill(int((cli.folder / "pid").read_text()), signal.SIGINT)  # as the terminal does
-    assert lock.wait(120) in (-signal.SIGINT, 128 + signal.SIGINT)
-    expect(lock.returncode == -signal.SIGINT, "lock exited as though it had handled the signal")
-
-
-@open_bug("job-36", always_shows=False)
-def test_a_delay_is_never_cut_short(cli, url, tmp_path):
-    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "started"]\n')
-    cli.start("work")
-    bucketlog.join(url, tmp_path / "script")
-    for _ in range(6):
-        time.sleep((0.7 - time.time()) % 1)  # the bucket's date has no fractions of a second
-        with bucketlog.open(tmp_path / "script", follow=False) as db:
-            db.put("last", 1)
-            submitted_at = time.time()
-            assert db.jobs.wait(db.jobs.submit("job", delay=3).id, timeout=120).state == "done"
-        waited_s = (cli.folder / "started").stat().st_mtime - submitted_at
-        expect(waited_s > 2.95, f"a delay of 3 s ended after {waited_s:.2f} s")
 
 
 @open_bug("hang-16", always_shows=False)

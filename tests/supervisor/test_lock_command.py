@@ -182,6 +182,28 @@ def test_a_lock_inside_itself_is_refused(shell):
     assert shell.lock("bucketlog lock x -- true", ttl=30).wait() == 5
 
 
+@pytest.mark.parametrize("redirection", ["", "> log"])
+def test_ctrl_c_ends_the_command_and_the_script_that_called_lock(shell, redirection):
+    (shell.folder / "deploy").write_text(
+        "import sys, time; print(file=open(sys.argv[1], 'w'), flush=True); time.sleep(60)"
+    )
+    script = f"for site in eu us; do bucketlog lock x -- {sys.executable} deploy $site {redirection}; done"
+    ours, theirs = pty.openpty()
+    attach = "import os, signal, sys; os.login_tty(0); signal.signal(signal.SIGINT, signal.SIG_DFL)\n"
+    attach += "os.execvp('bash', ['bash', '-c', sys.argv[1]])"
+    shell.started.append(
+        bash := subprocess.Popen([sys.executable, "-c", attach, script], stdin=theirs, cwd=shell.folder)
+    )
+    try:
+        shell.read("eu")
+        os.write(ours, b"\x03")
+        assert bash.wait(50) == -signal.SIGINT
+    finally:
+        os.close(ours), os.close(theirs)
+    with bucketlog.open(shell.folder) as db:
+        assert db.leases() == [] and not (shell.folder / "us").exists()
+
+
 @pytest.mark.parametrize("redirection", ["", "| cat"])
 def test_the_command_can_use_the_terminal_and_be_suspended(shell, redirection):
     ours, theirs = pty.openpty()

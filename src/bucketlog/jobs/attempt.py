@@ -199,7 +199,7 @@ class LiveAttempt:
                     successor._leave_slot()
 
     async def _run_and_save(self) -> None:
-        has_run = not self._runner.control.is_stopping and await self._run()
+        has_run = not (self._runner.control.is_stopping or await self._is_paused()) and await self._run()
         self.phase = Phase.SAVING
         if not has_run:
             self._find_next = None
@@ -215,6 +215,11 @@ class LiveAttempt:
         self._end_fences()
         exception = self._ending.exception if attempt.outcome == "failed" else ""
         self._tell(attempt.outcome, attempt.exit_status, exception or attempt.error)
+
+    async def _is_paused(self) -> bool:
+        """The claim saw its queue open, but a runner that was cut off may have got it back long afterwards."""
+        pauses = [key for key, _ in self._expect if key.startswith(keys.PAUSES)]
+        return self._custody.was_regained and await self._checkout.read(lambda view: any(map(view.get, pauses)), None)
 
     async def _run(self) -> bool:
         """False if none of the job's code could be started."""

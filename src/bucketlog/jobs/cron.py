@@ -1,8 +1,10 @@
 """A schedule's slots, as whole seconds since the epoch, and the mark of how far it has got. No I/O."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
+from datetime import timezone as fixed_zone
 from functools import lru_cache
 from itertools import takewhile
 from typing import Final
@@ -16,6 +18,7 @@ from bucketlog.errors import InvalidInput
 MAX_MISSED_SLOTS: Final = 1000
 ON_TIME_S: Final = 300.0  # a slot older than this was missed
 
+_DAY_S: Final = 86_400
 _NICKNAMES: Final = {
     "@hourly": "0 * * * *",
     "@daily": "0 0 * * *",
@@ -47,6 +50,8 @@ def next_slot(schedule: str, timezone: str, after: float) -> float:
 
 @lru_cache(maxsize=4096)
 def previous_slot(schedule: str, timezone: str, before: int) -> int | None:
+    if _follows_real_time(schedule) or len(_expression(schedule).split()) > 5:
+        return next(_in_real_time(schedule, timezone, before, -1), None)
     moments = CronSim(_expression(schedule), datetime.fromtimestamp(before, ZoneInfo(timezone)), reverse=True)
     return next((slot for moment in moments if (slot := int(moment.timestamp())) < before), None)
 
@@ -92,24 +97,60 @@ def runs_every_hour(schedule: str) -> bool:
     return fields(schedule)[2] == "*"
 
 
+def runs_all_day(schedule: str) -> bool:
+    return fields(schedule)[2].startswith("*")
+
+
+def _follows_real_time(schedule: str) -> bool:
+    return runs_all_day(schedule) or fields(schedule)[1].startswith("*")
+
+
 def _expression(schedule: str) -> str:
     return _NICKNAMES.get(schedule.strip(), schedule)
 
 
 def _slots_after(schedule: str, timezone: str, after: float) -> Iterator[int]:
-    start = datetime.fromtimestamp(after, ZoneInfo(timezone))
-    moments = CronSim(_expression(schedule), start)
-    slots = (int(moment.timestamp()) for moment in moments)
-    _, minute, hour, *_ = fields(schedule)
-    if not minute.startswith("*") and not hour.startswith("*"):
-        # The library runs a fixed time once through a change of the clocks only if it is given five fields.
-        minutes = CronSim(" ".join(fields(schedule)[1:]), datetime.fromtimestamp(after - 60, start.tzinfo))
-        slots = (int(moment.timestamp()) + second for moment in minutes for second in sorted(moments.seconds))
+    if _follows_real_time(schedule):
+        yield from _in_real_time(schedule, timezone, math.floor(after), 1)
+        return
+    # The library runs a fixed time once through a change of the clocks only if it is given five fields.
+    start = datetime.fromtimestamp(after - 60, ZoneInfo(timezone))
+    minutes, seconds = CronSim(" ".join(fields(schedule)[1:]), start), CronSim(_expression(schedule), start).seconds
+    slots = (int(moment.timestamp()) + second for moment in minutes for second in sorted(seconds))
     for slot in slots:
         # From inside a repeated hour, the library can answer with that hour's first pass.
         if slot > after:
             after = slot
             yield slot
+
+
+def _in_real_time(schedule: str, timezone: str, start: int, step: int) -> Iterator[int]:
+    """The slots after `start`, or before it if `step` is -1.
+
+    The library is asked about one offset from UTC at a time. It skips slots or never returns where clocks change by
+    half an hour, or at a quarter to.
+    """
+    while True:
+        offset_s = _utc_offset_s(timezone, start + step)
+        local = datetime.fromtimestamp(start, fixed_zone(timedelta(seconds=offset_s)))
+        for moment in CronSim(_expression(schedule), local, reverse=step < 0):
+            slot = int(moment.timestamp())
+            if (change := _first_change(timezone, offset_s, range(start + step, slot + step, step))) is not None:
+                start = change - step
+                break
+            yield (start := slot)
+        else:
+            return
+
+
+def _first_change(timezone: str, offset_s: int, times: range) -> int | None:
+    """The first of the times with another offset. Clocks never change twice in a day."""
+
+    def has_changed(time: int) -> bool:
+        return _utc_offset_s(timezone, time) != offset_s
+
+    days = (times[at : at + _DAY_S] for at in range(0, len(times), _DAY_S))
+    return next((day[bisect_left(day, True, key=has_changed)] for day in days if has_changed(day[-1])), None)
 
 
 class Mark(Struct, frozen=True, array_like=True, gc=False):

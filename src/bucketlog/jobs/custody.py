@@ -37,6 +37,8 @@ _PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, Disk
 _FIRST_PAUSE_S: Final = 0.01  # the last of a fan-in is refused once, and the next step waits for its second try
 _LONGEST_PAUSE_S: Final = 2.0
 _WITHDRAWING_S: Final = 2.0
+_DISK_PATIENCE_S: Final = 30.0
+_DISK_LOOK_S: Final = 1.0
 
 
 class _TryAgain(Exception):
@@ -62,6 +64,7 @@ class Custody:
 
     lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started
+    was_regained = False
 
     def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
         """`entry` is the job as it waited. `release` ends a live lease, as `HeldLease.release` does."""
@@ -136,7 +139,20 @@ class Custody:
                 raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
             return stored
 
-        return await self._persist(try_to_close)
+        watching = asyncio.create_task(self._let_go_if_disk_fails())
+        try:
+            return await self._persist(try_to_close)
+        finally:
+            watching.cancel()
+
+    async def _let_go_if_disk_fails(self) -> None:
+        """Renewals need no disk, and would keep a job that this runner cannot end. It may yet get the job back."""
+        failing_s = 0.0
+        while True:
+            await asyncio.sleep(_DISK_LOOK_S)
+            failing_s = failing_s + _DISK_LOOK_S if isinstance(self._checkout.health.error, DiskError) else 0.0
+            if failing_s >= _DISK_PATIENCE_S:
+                self.lease.stop("its runner cannot write to its disk")
 
     async def _open_fence(self, fence: Fence) -> tuple[bytes, int]:
         generation = fence.generation
@@ -177,6 +193,7 @@ class Custody:
         )
         self.lease = await self._obtain(request, job.grant)
         self.lease.check()
+        self.was_regained = True
         if self.tenure:
             self.tenure.resume(self.lease)
         return True

@@ -97,7 +97,7 @@ def find_definitions(
     config: str | os.PathLike[str] | None,
     functions: Mapping[str, JobFunction | JobDefinition] | None,
 ) -> dict[str, JobDefinition]:
-    """Those of `config`, or of the workspace's file. A function takes the place of the file's job of the same name."""
+    """Those of `config`, or of the workspace's file. A bare function keeps the file's settings for its name."""
     path = workspace / CONFIG_NAME if config is None else Path(config).absolute()
     definitions = {}
     if config is not None or not functions or path.exists():
@@ -105,8 +105,11 @@ def find_definitions(
             _require_no_nearer_file(workspace, opened_at)
         definitions = read_config(path)
     for name, given in (functions or {}).items():
-        definition = given if isinstance(given, JobDefinition) else JobDefinition(function=given)
-        definitions[require_label(name, "job name")] = definition
+        in_file = definitions.get(require_label(name, "job name"))
+        if not isinstance(given, JobDefinition):
+            bare = JobDefinition(function=given)
+            given = msgspec.structs.replace(in_file, command=None, function=bare.function) if in_file else bare
+        definitions[name] = given
     return definitions
 
 

@@ -91,8 +91,8 @@ class HoldsEdit:
         times = [other.submitted_at for dependency in job.after if (other := self.find(dependency))]
         self._move_on(id, replace(job, after_submitted_at=times), sequence)
 
-    def revive(self, id: str, job: JobRecord) -> None:
-        """Make it pending and due. Raises `Conflict`, and changes nothing, if a dependency rules that out."""
+    def revive(self, id: str, job: JobRecord, due_at: float | None) -> None:
+        """Make it pending. Raises `Conflict`, and changes nothing, if a dependency rules that out."""
         if job.when == "done" and not job.attempts:  # one that has started has seen them done
             for dependency, other in self._dependencies(job):
                 has_ended = other is None or self._has_ended(dependency, other)
@@ -106,7 +106,7 @@ class HoldsEdit:
         if self._peek(keys.unmet_key(id)):  # only its ties know what it waits for, if 0.1.0 cancelled it
             self._store(id, job)
         else:
-            self._release(id, replace(job, due_at=None))
+            self._release(id, replace(job, due_at=due_at))
 
     def remove(self, id: str, job: JobRecord) -> None:
         """Of a job that has ended. Those that wait for it hear of that first."""

@@ -107,7 +107,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return stored.moved(last if is_last else Move.HAND_BACK, now, claim.keep_days, is_claimed=True)
 
     def ended(self, state: JobState, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "JobRecord":
-        return replace(self, state=state, due_at=None, keep_until=round(now + keep_days * DAY_S, 3))
+        due_at = None if self.attempts else self.due_at  # a retry still waits for the delay that it was submitted with
+        return replace(self, state=state, due_at=due_at, keep_until=round(now + keep_days * DAY_S, 3))
 
 
 class JobClaim(Struct, frozen=True, array_like=True, gc=False):
@@ -162,7 +163,7 @@ class JobEntry(Struct, frozen=True):
             state = "running" if state == "pending" else state
             attempts = [*attempts, self.claim.attempt("running", None)]
         args, commit = decode_value(job.args), max(self.version, self.generation)
-        terms = job.queue, job.priority, job.submitted_at, job.due_at
+        terms = job.queue, job.priority, job.submitted_at, job.due_at if job.state == "pending" else None
         return Job(self.id, job.name, args, state, *terms, commit, attempts, False, job.after, job.when, job.reason)
 
 

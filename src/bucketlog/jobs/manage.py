@@ -10,6 +10,7 @@ from typing import Final
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, LeaseLost, Unavailable, Unfinished
 from bucketlog.jobs import keys, ledger
@@ -54,10 +55,11 @@ def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
 
 
 def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
-    """A job that ended without a result gets its attempts and retries anew. One that is delayed is due now."""
+    """A job that ended without a result gets its attempts and retries anew. A pending one's delay ends."""
     if (stored := entry.moved(Move.RETRY, now)) == entry.settled(now) and stored.due_at is None:
         return None
-    edit.revive(entry.id, stored)
+    is_delay_kept = entry.settled(now).state != "pending" and (stored.due_at or 0) > now - MARGIN_S
+    edit.revive(entry.id, stored, stored.due_at if is_delay_kept else None)
     return Request(message=f"retry job {entry.id}")
 
 

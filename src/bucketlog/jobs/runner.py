@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import resource
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any, Final
@@ -47,10 +48,12 @@ _CLOCK_LEAD_S: Final = 4.0  # until then the clock may seem two seconds slow
 _CLOCK_KEPT_S: Final = STAMP_KEPT_S - 2 * _CLOCK_LEAD_S
 _MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
-_JOINING, _POLLING, _LOOKING = b"joining", b"polling", b"looking again"
+_JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
 _LASTING_TROUBLES: Final = NotLive, Diverged, NotRestored, JoinRefused  # only a person can mend these
 _MOST_JOBS: Final = 1_000_000_000
+_FILES_PER_CHILD: Final = 4  # both ends of its pipe, its keeper's socket and a connection for its heartbeat
+_LEAST_OWN_FILES: Final = 96
 MAX_CONCURRENCY: Final = 1000
 
 
@@ -91,6 +94,9 @@ async def work(
     for warning in await steering.introduce(checkout, definitions, served):
         reporter.warn(warning)
     checkout.follow()
+    if concurrency > (most := _most_children()) and not all(callable(job.function) for job in definitions.values()):
+        reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
+        concurrency = most
     runner = Runner(parts, concurrency, max_jobs or math.inf)
     sweeping = checkout.in_background(runner.keep_sweeping(on_expiry))
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
@@ -105,6 +111,13 @@ async def work(
         executor.close()
     await executor.echo.flush()
     return await reporter.finish()
+
+
+def _most_children() -> int:
+    """With more, the runner would lack the files that it needs to renew their leases and save their results."""
+    if (files := resource.getrlimit(resource.RLIMIT_NOFILE)[0]) == resource.RLIM_INFINITY:
+        return MAX_CONCURRENCY
+    return max(1, (files - max(_LEAST_OWN_FILES, files // 4)) // _FILES_PER_CHILD)
 
 
 class Runner:
@@ -149,7 +162,7 @@ class Runner:
         try:
             with self._checkout.watching(Interest.IDLE), ExitStack() as attention:
                 is_attentive = False
-                while (wake_at := self._step(until_idle)) is not None:
+                while (wake_at := self._step_if_able(until_idle)) is not None:
                     if self._awaits_turn and not is_attentive:  # time without news does not count towards a turn
                         attention.enter_context(self._checkout.watching(Interest.SYSTEM))
                     elif not self._awaits_turn:
@@ -163,6 +176,14 @@ class Runner:
                 attempt.abandon()
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
+
+    def _step_if_able(self, until_idle: bool) -> float | None:
+        """Running jobs go on while the machine is short of files or room."""
+        try:
+            return self._step(until_idle)
+        except (OSError, DiskError) as error:
+            self._start(_WARNING, self._back_off, error)
+            return math.inf
 
     def _step(self, until_idle: bool) -> float | None:
         """Start whatever is due. Returns when to look again, or None to end."""
@@ -291,13 +312,17 @@ class Runner:
 
     async def _prepare_released(self, slot: bytes, completion: Request) -> LiveAttempt:
         """The next step of a pipeline, which spares it a poll and a commit. It must not overtake a job that is due."""
-        board = self._board
-        for key, entry in () if board.due_count else holds.released_by(completion):
-            if board.is_open(entry.stored.lane) and await self._can_start(name := entry.stored.name):
+        board, released = self._board, () if self._board.due_count else holds.released_by(completion)
+        open_here = [(key, entry) for key, entry in released if board.is_open(entry.stored.lane)]
+        for key, entry in sorted(open_here, key=lambda each: -self._priority_of(each[1].stored)):
+            if await self._can_start(name := entry.stored.name):
                 waiting = replace(entry, version=version_of(self._checkout.view(), keys.job_key(entry.id)))
                 leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
                 return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
         raise Conflict("It lets no job start that this slot should take.")
+
+    def _priority_of(self, job: ledger.JobRecord) -> int:
+        return self._parts.definitions[job.name].priority if job.priority is None else job.priority
 
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())

@@ -14,7 +14,6 @@ from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.marks import SubmittedThrough
 from bucketlog.protocol import records
-from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
 
 # Among the marks, which every runner follows, under a byte that no name starts with.
@@ -49,7 +48,7 @@ class ScheduleTerms(Struct, frozen=True, omit_defaults=True):
         return is_same_zone_and_policy and cron.fields(self.schedule) == cron.fields(other.schedule)
 
     def is_same(self, other: "ScheduleTerms") -> bool:
-        is_same_args = self.args == other.args or decode_value(self.args) == decode_value(other.args)
+        is_same_args = submit.is_same_args(self.args, other.args)
         return is_same_args and self.overlap == other.overlap and self.has_times_of(other)
 
 
@@ -61,6 +60,7 @@ class ScheduleRecord(Struct, frozen=True, omit_defaults=True):
     since: int = 0  # when it last started or changed
     first: int = 0  # its first slot after that
     last: Mark | None = None  # the last slot before that
+    was_paused: bool = False  # when it was removed
 
 
 class Standing(Struct, frozen=True):
@@ -81,12 +81,18 @@ class Standing(Struct, frozen=True):
         return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
 
     def stopped(self, state: ScheduleState) -> "Standing":
-        return Standing(replace(self.record, state=state, last=self.last_run()), None)
+        was_paused = self.record.state == "paused"
+        return Standing(replace(self.record, state=state, last=self.last_run(), was_paused=was_paused), None)
 
     def changed(self, terms: ScheduleTerms, now: float) -> "Standing":
-        if self.record.state == "paused" or (self.record.state == "active" and terms.has_times_of(self.record.terms)):
-            return Standing(replace(self.record, terms=terms), self.mark)
-        return started(terms, now, self.last_run())
+        record, last = self.record, self.last_run()
+        if record.state == "active" and terms.has_times_of(record.terms):
+            return Standing(replace(record, terms=terms), self.mark)
+        if last and terms.timezone != record.terms.timezone and cron.runs_all_day(terms.schedule):
+            last = cron.mark_at(terms.timezone, last.slot)  # it has no run of the day that could be repeated
+        if record.state == "paused" or record.was_paused:
+            return Standing(replace(record, terms=terms, state="paused", last=last, was_paused=False), None)
+        return started(terms, now, last)
 
     def _has_moved(self) -> bool:
         return self.mark is not None and self.record.first < self.mark.slot

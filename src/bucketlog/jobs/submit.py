@@ -36,6 +36,7 @@ MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
 _CLOCK_CHECK_S: Final = 1.0
+_CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
 
 NewJobs = dict[str, JobRecord]
 
@@ -194,7 +195,7 @@ def _new_job(submission: Any, now: float) -> JobRecord:
         encode_args(submission.get("args")),
         queue=None if queue is None else require_label(queue, "queue"),
         priority=priority,
-        due_at=round(now + delay, 3) if delay else None,
+        due_at=round(now + _CLOCK_LAG_S + delay, 3) if delay else None,
         after=_dependencies(submission.get("after", ())),
         when=when,
     )
@@ -212,6 +213,10 @@ def _dependencies(after: Any) -> list[str]:
     return list(dict.fromkeys(ids))
 
 
+def is_same_args(one: msgspec.Raw, other: msgspec.Raw) -> bool:
+    return one == other or _is_same_value(decode_value(one), decode_value(other))
+
+
 def _is_same_value(one: Any, other: Any) -> bool:
     """As JSON. To Python, `true` equals 1."""
     if isinstance(one, dict) and isinstance(other, dict):
@@ -222,6 +227,5 @@ def _is_same_value(one: Any, other: Any) -> bool:
 
 
 def _is_same(one: JobRecord, other: JobRecord) -> bool:
-    is_same_args = one.args == other.args or _is_same_value(decode_value(one.args), decode_value(other.args))
     is_same_wait = set(one.after) == set(other.after) and (one.when == other.when or not one.after)
-    return one.name == other.name and is_same_args and is_same_wait
+    return one.name == other.name and is_same_args(one.args, other.args) and is_same_wait

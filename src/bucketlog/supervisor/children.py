@@ -64,7 +64,10 @@ async def run_child(
     """
     supervisor = _Supervisor(checkout, holding, argv)
     try:
-        await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
+        try:
+            await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
+        except OSError as error:
+            raise CannotStart(f"Could not start {argv[0]!r}: {error}.") from error
         return await supervisor.wait(stop or asyncio.Event(), pass_on)
     finally:
         await to_the_end(supervisor.close())

@@ -230,6 +230,13 @@ def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]
     return files
 
 
+def is_in_foreground() -> bool:
+    """Whether Ctrl-C at this process's terminal would reach it."""
+    with suppress(OSError), open("/dev/tty", "rb", buffering=0) as terminal:
+        return os.tcgetpgrp(terminal.fileno()) == os.getpgrp()
+    return False
+
+
 class Terminal:
     """Lends the terminal to a command in another process group, as a shell does."""
 

@@ -1,6 +1,7 @@
 """`bucketlog lock`: one command under one lease, in the foreground."""
 
 import asyncio
+import os
 import signal
 from collections.abc import Sequence
 from contextlib import suppress
@@ -15,7 +16,7 @@ from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
-from bucketlog.supervisor.commands import CannotExecute, watchdog
+from bucketlog.supervisor.commands import CannotExecute, is_in_foreground, watchdog
 from bucketlog.tasks import stop
 
 INTERRUPTED = 130
@@ -28,7 +29,7 @@ class _Interrupts:
     def __init__(self) -> None:
         self.drain = asyncio.Event()
         self.stop = asyncio.Event()
-        self.termination: asyncio.Future[int] = asyncio.Future()  # the first signal, unless that is SIGINT
+        self.termination: asyncio.Future[int] = asyncio.Future()  # the first signal, if it is passed on
         self._previous: dict[int, Any] = {}
 
     def __enter__(self) -> Self:
@@ -46,7 +47,7 @@ class _Interrupts:
 
     def _on_signal(self, number: int) -> None:
         if not self.drain.is_set():
-            if number != signal.SIGINT:
+            if number != signal.SIGINT or is_in_foreground():  # Ctrl-C is for the command too
                 self.termination.set_result(int(number))
             self.drain.set()
         elif number != signal.SIGHUP:  # one closed terminal sends several
@@ -54,7 +55,7 @@ class _Interrupts:
 
 
 async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> int:
-    """The status to exit with. A first signal is passed on unless it is SIGINT, and a second stops the command."""
+    """The status to exit with. A first signal is passed on, but SIGINT only at a terminal. A second stops it."""
     if not argv:
         raise InvalidInput("Give a command to run under the lease.")
     fences = ambient_fences(checkout)
@@ -83,18 +84,20 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
 async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
     holding = kept_through_outages(checkout, lease)
     try:
-        status, *_ = await run_child(
+        status, killed_by, _ = await run_child(
             checkout, holding, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
         )
     except CannotExecute as error:
         logger.warning("%s", error)
-        status = error.status
+        status, killed_by = error.status, 0
     except BaseException as error:
         await holding.abandon()
         if isinstance(error, CannotStart) and isinstance(error.__cause__, Error):
             raise error.__cause__ from None  # it has an exit code of its own
         raise
     await holding.finish()
+    if killed_by == signal.SIGINT and not interrupts.drain.is_set() and is_in_foreground():
+        os.killpg(0, signal.SIGINT)  # the command had the terminal, so whoever called us has missed that Ctrl-C
     return INTERRUPTED if interrupts.stop.is_set() else status
 
 

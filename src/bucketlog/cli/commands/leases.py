@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 from contextlib import suppress
 from functools import partial
 
@@ -28,6 +29,9 @@ _NOTICEABLE_WAIT_S = 1.0
     runs_child=True,
 )
 async def lock(session: Session) -> int:
+    from bucketlog.supervisor.commands import is_in_foreground
+    from bucketlog.supervisor.locks import INTERRUPTED
+
     args = session.args
     if (args.held_exit_code or 0) > 255:
         raise InvalidInput("An exit code is from 0 to 255.")
@@ -36,11 +40,15 @@ async def lock(session: Session) -> int:
         if os.isatty(STDERR):
             checkout.in_background(_explain_the_wait(session, checkout))
         try:
-            return await db.run_locked(args.name, args.child, ttl=args.ttl, wait=0 if args.no_wait else args.wait)
+            status = await db.run_locked(args.name, args.child, ttl=args.ttl, wait=0 if args.no_wait else args.wait)
         except LeaseHeld as error:
             if args.held_exit_code is not None:
                 error.exit_code = args.held_exit_code
             raise
+    if status == INTERRUPTED and is_in_foreground():  # after Ctrl-C, a script goes on unless its command died of that
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGINT)
+    return status
 
 
 async def _explain_the_wait(session: Session, checkout: Checkout) -> None:

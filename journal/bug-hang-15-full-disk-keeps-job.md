@@ -1,0 +1,18 @@
+# hang-15: on a full disk a job stays running, past its timeout and `job cancel`
+
+State: fixed
+
+Found by: the tester `jobs`, a model.
+
+Showed: A job filled its runner's disk and exited, and was still `running` after 60 s at a TTL of 5 s. In 0.2.0 this
+also takes a few large commits by others after the disk has filled.
+
+Cause: The completion needs the local copy, and was tried for ever. Renewals need no disk, so they went on.
+
+Fix: After 30 s of `DiskError` the runner stops renewing the lease of a job that it is trying to end. It keeps trying,
+and saves the result if the disk recovers before anyone else has started the job.
+
+Cost: Such a job can start again elsewhere, as after any runner that is out of touch. While its code still runs, that
+runner cannot see a cancel.
+
+Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` in `tests/jobs/test_job_failures.py`.
