@@ -11,7 +11,7 @@ State: fixed
 **Fix:** [The owed round](bug-wrong-12-own-write-on-a-full-disk.md) is a second witness. Telling the two apart by an
 entry's length was rejected: it misses damage to the length, and a file that is cut short.
 
-**Cost:** After such damage or a power cut, an offline read needs the bucket once. A write that an earlier release saved
-has no such witness until the checkout's next write.
+**Cost:** After such damage or a power cut, an offline read needs the bucket once. When a SQLite state is converted, the
+furthest position in its raw bytes is the witness.
 
 **Test:** `tests/checkout/test_own_writes.py`, `test_no_damage_to_the_state_file_hides_the_last_saved_write`.

@@ -10,7 +10,7 @@ State: fixed
 **Cause:** The owed round only made a read catch up. Nothing compared it with what the bucket then gave.
 
 **Fix:** A `head` that is behind [the owed round](bug-wrong-12-own-write-on-a-full-disk.md) is a divergence. So is
-another round under its number, where the writer made the round itself and the bucket still keeps it. Removing
+another round under its number, where the writer had seen that round and the bucket still keeps it. Removing
 `.bucketlog/owed` accepts the loss.
 
 **Cost:** Such a checkout refuses even `export --offline` until then.

@@ -5,7 +5,8 @@ from functools import partial
 from msgspec.structs import replace
 from waiting import until_async
 
-from bucketlog import aio
+from bucketlog import View, aio
+from bucketlog.api.database import checkout_of
 from bucketlog.local.merge import newest_by_key
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.documents import encode_value
@@ -75,7 +76,8 @@ async def joined_records(world):
 
 async def kept_records(node):
     async with await node.machine.new_node().open(max_staleness=None, follow=False) as db:
-        return {record.key: (record.value, record.version) async for record in db.scan()}
+        view = View(await checkout_of(db).view_to_rescue(), print)  # what an export reads, but with the versions
+        return {record.key: (record.value, record.version) for record in view.scan()}
 
 
 def recover(node, **options):

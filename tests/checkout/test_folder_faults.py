@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
-from bucketlog import DiskError, Error, JoinRefused
+from bucketlog import DiskError, Diverged, Error, JoinRefused
 from bucketlog.api.database import checkout_of
 from bucketlog.local.state_file import Change, StateFile
 from bucketlog.replica.residence import note_whereabouts
@@ -157,3 +157,22 @@ async def test_an_open_checkout_holds_no_lock_or_mapping_that_copying_it_could_u
         assert str(a.machine.path) not in Path("/proc/self/maps").read_text()
         inodes = "|".join(str(path.stat().st_ino) for path in a.machine.path.rglob("*"))
         assert not re.search(rf"POSIX .* {os.getpid()} \w+:\w+:({inodes}) ", Path("/proc/locks").read_text())
+
+
+@pytest.mark.parametrize("later_writes", [0, 10, 60])
+@pytest.mark.parametrize("damaged_share", [0, 0.5])
+@virtual
+async def test_a_repair_does_not_replace_the_last_copy_of_writes_that_the_bucket_lost(damaged_share, later_writes):
+    with World(tuning=ON_REQUEST) as world:
+        a, _, folder = await two_checkouts(world)
+        earlier, b = dict(world.bucket.objects), await world.start("b", follow=False)
+        await fill(b.db, 10, prefix="lost")
+        await b.db.close()
+        world.bucket.objects.update(earlier)
+        await fill(a.db, later_writes)
+        data = bytearray((log := folder / "state/log").read_bytes())
+        data[int(len(data) * damaged_share)] ^= 1
+        log.write_bytes(data)
+        with pytest.raises(Diverged):
+            await (await world.start("b", follow=False)).db.get("lost/0000")
+        assert log.read_bytes().startswith(data)

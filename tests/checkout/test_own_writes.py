@@ -1,4 +1,4 @@
-"""A checkout reads its own saved writes or refuses, and says when it knows its records to be outside the log."""
+"""A checkout reads its own saved writes or refuses, and shows no record that it knows to be outside the log."""
 
 import errno
 import io
@@ -121,24 +121,32 @@ async def with_a_ghost(world):
 
 
 @virtual
-async def test_an_offline_read_of_a_checkout_that_has_diverged_says_so(caplog):
+async def test_a_checkout_that_has_diverged_gives_its_records_only_to_an_offline_export(caplog):
     with World() as world:
         await with_a_ghost(world)
-        world.bucket.inject("outage")
-        assert (await (await world.start("a", **OFFLINE)).db.get("ghost")).value == 1
-        assert "has diverged" in caplog.text
+        db = (await world.start("a", **OFFLINE)).db
+        assert (await db.status()).state == "diverged"
+        for _ in range(2):
+            for read in lambda: db.get("ghost"), db.scan, db.view:
+                with pytest.raises(Diverged, match="export --offline"):
+                    await read()
+            world.bucket.inject("outage")
+        requests = world.bucket.count()
+        assert b"ghost" in await exported(db) and "has diverged" in caplog.text
+        assert (await db.status(offline=True)).commit == 2
+        assert world.bucket.count() == requests
 
 
 @pytest.mark.parametrize("mending", ["head comes back", "recover"])
 @virtual
-async def test_a_checkout_no_longer_counts_as_diverged_once_the_log_has_its_writes(mending, caplog):
+async def test_offline_reads_work_again_once_the_log_has_the_checkouts_writes(mending):
     with World() as world:
         a, _, latest = await with_a_ghost(world)
         await recover(a) if mending == "recover" else world.bucket.write("head", latest)
-        await a.db.sync()
-        caplog.clear()
-        assert (await (await world.start("a", **OFFLINE)).db.get("ghost")).value == 1
-        assert not caplog.text
+        db = (await world.start("a", **OFFLINE)).db
+        assert (await db.get("ghost")).value == 1
+        world.bucket.inject("outage")
+        assert (await db.get("ghost")).value == 1
 
 
 @virtual

@@ -59,9 +59,11 @@ def test_a_diverged_checkout_can_be_exported_and_set_aside(diverged, url):
     diverged("follow", code=10)
     assert diverged.json("status", code=10)["state"] == "diverged"
     assert not diverged.json("doctor", code=1)["ok"]
-    assert diverged("get", "b", "--offline").out == "2\n"
-    assert diverged("scan", "--keys", "--offline").out == "a\nb\n"
-    assert len(diverged("export", "--offline").out.splitlines()) == 2
+    assert "export --offline" in diverged("get", "b", "--offline", code=10).err
+    assert diverged("scan", "--keys", "--offline", code=10).out == ""
+    assert diverged.json("status", "--offline")["commit"] == 2
+    assert diverged.json("top", code=10)["status"]["state"] == "diverged"
+    assert diverged("export", "--offline").out == '{"key":"a","value":1}\n{"key":"b","value":2}\n'
     diverged("join", url, code=10)
     assert ".bucketlog.aside-1" in diverged("join", url, "--set-aside").err
     assert diverged("scan", "--keys").out == "a\n"

@@ -1,11 +1,12 @@
 """The state file's compare-and-swap, with one process stopped at each line in turn while another does its work."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 from itertools import count
 
 import pytest
-from local_model import Log, Machine, empty_copy, everything, run_stopping_at
+from local_model import Log, Machine, empty_copy, everything, flip_bit, run_stopping_at
 
 from bucketlog.errors import Corrupt
 from bucketlog.local import state_file
@@ -128,3 +129,20 @@ def test_a_damaged_sqlite_state_is_damage_and_not_an_empty_copy(tmp_path):
     with pytest.raises(Corrupt):
         LocalCopy(tmp_path, Machine()).status()
     assert LocalCopy(tmp_path, Machine()).has_files()
+
+
+def test_rounds_that_sqlite_drops_from_its_damaged_log_are_owed(tmp_path):
+    log, copy = Log(), empty_copy(tmp_path / "old")
+    log.feed(copy, 5, tidy=False)
+    earlier = shutil.copytree(copy.folder, tmp_path / "earlier")
+    log.feed(copy, 1, tidy=False)
+    last = StateFile(copy.files.database.path, copy.env).contents().state
+    with closing(sqlite3.connect(as_release_0_1_0_kept_it(LocalCopy(earlier, Machine())))) as database:
+        database.execute("PRAGMA journal_mode = WAL")
+        with database:
+            database.execute("UPDATE state SET data = ?", [last])
+        damaged = shutil.copytree(earlier, tmp_path / "damaged")
+    flip_bit(damaged / "state/state.db-wal", 8 * 100)
+    (damaged / "state/state.db-shm").unlink()
+    converted = LocalCopy(damaged, Machine())
+    assert (converted.status().position.round, converted.owed.highest().round) == (5, 6)

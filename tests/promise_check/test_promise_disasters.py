@@ -171,7 +171,8 @@ def test_recover_keeps_what_a_checkout_holds(world, loss):
     assert {world.run(name, "export").stdout for name in ("a", "behind", "new")} == {truth}
     world.run("ahead", "get", "k", code=10)
     assert world.one("ahead", "status", code=10)["state"] == "diverged"
-    world.run("ahead", "get", "left out", "--offline")
+    world.run("ahead", "get", "left out", "--offline", code=10)
+    assert "left out" in str(world.run("ahead", "export", "--offline").stdout)
     assert world.one("behind", "put", "k", 2, "--if-version", 2)["commit"] > 10**9
     world.run("new", "verify", "--bucket")
 

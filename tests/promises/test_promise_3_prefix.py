@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from upkeep_helpers import kept_records
 
 from bucketlog import Diverged, JoinRefused
 from bucketlog.tuning import Tuning
@@ -72,7 +73,9 @@ async def test_litefs_the_same_number_with_a_different_history_is_divergence(buc
         with pytest.raises(JoinRefused):
             await a.join()
         assert world.bucket.read("head") == head
-        assert (await (await world.start("a", max_staleness=None, follow=False)).db.get("k")).value == "a50"
+        with pytest.raises(Diverged):
+            await (await world.start("a", max_staleness=None, follow=False)).db.get("k")
+        assert (await kept_records(a))["k"][0] == "a50"
 
 
 @virtual

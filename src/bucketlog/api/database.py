@@ -489,9 +489,12 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.transfer.source import require_binary
 
         checkout = self._checkout
-        if at is None and self._max_staleness:
-            await checkout.sync()
-        scan = await self.scan(prefix, at=at)
+        if at is None and self._max_staleness is None:
+            scan = View(await checkout.view_to_rescue(), checkout.note_damage).scan(prefix)
+        else:
+            if at is None and self._max_staleness:
+                await checkout.sync()
+            scan = await self.scan(prefix, at=at)
 
         def write(stop: threading.Event) -> int:
             if isinstance(file, str | os.PathLike):

@@ -15,6 +15,7 @@ from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotR
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.disk import unusable
+from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
@@ -90,7 +91,6 @@ class Checkout:
         self._saved_by_host: Decision | None = None
         self._is_write_expected = False
         self._is_following = self._is_tended = False
-        self._has_told_divergence = False
         self._is_closing = False
         self._is_closed = False
         self._background = Children()
@@ -244,12 +244,9 @@ class Checkout:
         if self._replica.is_damaged:
             return None
         owed, view = self._local.owed.highest(), self._local.view()
-        if view.position.round < max(owed.round, self._replica.known.round):
-            return None  # it lacks a write that some process of this checkout saved
+        if view.status.is_diverged or view.position.round < max(owed.round, self._replica.known.round):
+            return None  # it may hold what no commit does, or it lacks a write that some process of this checkout saved
         if max_staleness_s is None:
-            if view.status.is_diverged and not self._has_told_divergence:
-                self._has_told_divergence = True
-                logger.warning("This checkout has diverged: it may show records that no commit in the bucket holds.")
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None
 
@@ -268,6 +265,10 @@ class Checkout:
                     view = self.fresh_view(max_staleness_s + self.env.age_s(called_at))
                 if view is None:
                     await self.sync()
+            except Unavailable as error:
+                if max_staleness_s is None and (status := self.status()) and status.is_diverged:
+                    raise divergence.diverged("so the bucket last showed, and it cannot be asked again") from error
+                raise
             finally:
                 if was_idle:  # only now, or the poller would send a request of its own
                     self._poller.wake()
@@ -284,6 +285,18 @@ class Checkout:
             return reader(self._local.view())
 
         return await self.repairing(read_once)
+
+    async def view_to_rescue(self) -> LocalView:
+        """Like an offline read, but a diverged copy gives its records too, unless it lacks a write that it saved."""
+        with suppress(Diverged):
+            if not await self.read_as_is(lambda view: view.status.is_diverged):
+                return await self.read(lambda view: view, None)
+        if (view := self._local.view()).position.round < self._local.owed.highest().round:
+            with suppress(Diverged):
+                return await self.read(lambda view: view, None)
+            raise divergence.lost_write()
+        logger.warning("This checkout has diverged, so it may hold records that no commit in the bucket holds.")
+        return view
 
     async def repairing(self, work: Callable[[], Awaitable[T]]) -> T:
         """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more."""
@@ -348,7 +361,8 @@ class Checkout:
 
     def _noted(self, saved: Decision) -> Decision:
         """A write is called saved only once none of the checkout's processes can read past it."""
-        self._local.owed.add(saved.round)
+        chains = (frame.chain for frame in reversed(self._replica.latest) if frame.round == saved.round)
+        self._local.owed.add(saved.round, next(chains, b""))
         with suppress(Corrupt, DiskError, Diverged, NotRestored):  # such a copy answers no read
             if self._local.owed.is_unnoted and self.position.round < saved.round:
                 raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))

@@ -172,7 +172,7 @@ class LocalCopy:
         self.append([], {}, confirmation)
 
     def distrust(self) -> None:
-        """It has diverged. It says so, and has no ETag or stamp, until the bucket confirms it again."""
+        """It has diverged. Until it is confirmed again, nobody may take it for a prefix without asking the bucket."""
         while (state := self._database.state()) and not state.is_diverged:
             unconfirmed = replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0, is_diverged=True)
             if self._database.swap(state, unconfirmed):

@@ -11,11 +11,13 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored
 from bucketlog.local.disk import damaged, disk_errors
 from bucketlog.local.folder import keep_from_git
+from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
 from bucketlog.local.tail import Rounds
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, intact_envelopes, pack, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.frames import decode_frames
+from bucketlog.protocol.position import Position
 
 STATE_FOLDER: Final = "state"
 
@@ -39,6 +41,14 @@ def _change(state: CopyState, added: Rounds | None, forget_through: int) -> Chan
     if added.attachments:  # tied to these frames by their chain hash
         attachments = wrap(Kind.LOCAL_STATE, last.chain, NO_LINEAGE, pack(_Attachments(added.attachments)))
     return Change(_encode(state), forget_through, last.round, b"".join([f.data for f in added.frames]), attachments)
+
+
+def _furthest(contents: list[bytes]) -> Position | None:
+    positions = []
+    for envelope in (each for data in contents for each in intact_envelopes(Kind.LOCAL_STATE, data)):
+        with suppress(Corrupt):  # attachments are of the same kind
+            positions.append(unpack(envelope.payload, CopyState).position)
+    return max(positions, key=lambda position: position.round, default=None)
 
 
 class StateDb:
@@ -72,11 +82,22 @@ class StateDb:
             from bucketlog.local.sqlite_state import read_changes
 
             try:
-                self._file.install(read_changes(self._sqlite), lambda: not self.path.exists())
+                changes = read_changes(self._sqlite)
+                if (reached := self.furthest_position()) and reached != _furthest([changes[-1].state]):
+                    OwedRound(self._folder).add(reached.round)  # SQLite passes over a damaged end of its log in silence
+                self._file.install(changes, lambda: not self.path.exists())
             except (Corrupt, DiskError):
                 if not self.path.exists():  # or another process has converted it under us
                     raise
         return self._file.contents()
+
+    def furthest_position(self) -> Position | None:
+        """Slow. Each state has a checksum of its own, so even a damaged file shows how far the copy had come."""
+        contents = []
+        for path in self.path, self._sqlite, self._sqlite.with_suffix(".db-wal"):
+            with suppress(OSError):
+                contents.append(path.read_bytes())
+        return _furthest(contents)
 
     def restart(self, expected: CopyState | None, state: CopyState, added: Rounds, *, may_replace: bool) -> bool:
         """A `swap` that forgets every round. With `may_replace`, a file with no sound position is replaced whole.

@@ -3,6 +3,7 @@
 import enum
 import struct
 import threading
+from contextlib import suppress
 from typing import Final, TypeVar
 
 import msgspec
@@ -72,6 +73,15 @@ def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     if found_kind != kind:
         raise Corrupt(f"the object is not a {name}")
     return Envelope(store_id, lineage, data[_HEADER.size : end], version)
+
+
+def intact_envelopes(kind: Kind, data: bytes) -> list[Envelope]:
+    """Wherever they lie in a damaged file."""
+    found, at = [], -1
+    while 0 <= (at := data.find(_MAGIC, at + 1)) <= len(data) - ENVELOPE_BYTES:
+        with suppress(Corrupt):
+            found.append(unwrap_first(kind, data[at : at + ENVELOPE_BYTES + _HEADER.unpack_from(data, at)[-1]]))
+    return found
 
 
 def unwrap(kind: Kind, store_id: bytes, data: bytes) -> bytes:

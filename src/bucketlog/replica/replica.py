@@ -153,8 +153,8 @@ class Replica:
         if self._bulletin:
             self._bulletin.leave()
 
-    def _begin_read(self) -> tuple[HeadRead, CopyStatus | None]:
-        held, seen = self._status(), self.known.header
+    def _begin_read(self, remains: CopyStatus | None = None) -> tuple[HeadRead, CopyStatus | None]:
+        held, seen = self._status() or remains, self.known.header
         positions = held.position if held else None, seen.position if seen else None
         saved_round = self._local.owed.highest().round
         return HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, saved_round=saved_round), held
@@ -165,8 +165,15 @@ class Replica:
             return None
         return held.etag if held.etag and held.etag == self.known.etag else None
 
+    async def _remains(self) -> CopyStatus | None:
+        """Where a copy was whose state is unreadable. It may be the last to hold writes that the bucket has lost."""
+        if self._status() or not self.is_damaged:
+            return None
+        position = await self._env.offload(self._local.files.database.furthest_position)
+        return CopyStatus(position, "", None) if position else None
+
     async def _read_whole(self) -> Answer | Unknown:
-        (read, held), in_hand = self._begin_read(), self.known.head
+        (read, held), in_hand = self._begin_read(await self._remains()), self.known.head
         sent, reply = await self.requests.get(etag := self._etag_of(held) if in_hand else None)
         if isinstance(reply, Unknown):
             return reply
