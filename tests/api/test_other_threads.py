@@ -1,6 +1,10 @@
 """What one thread or worker does, or fails to do, hangs no other."""
 
+import gc
+import os
 import pickle
+import subprocess
+import sys
 import threading
 from contextlib import ExitStack, suppress
 
@@ -16,6 +20,11 @@ def db(url, tmp_path):
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as db:
         yield db
+
+
+def run(program, folder, environ=None):
+    command = [sys.executable, "-c", program]
+    return subprocess.run(command, cwd=folder, env=environ, capture_output=True, text=True, timeout=120)
 
 
 @pytest.mark.parametrize(
@@ -66,3 +75,46 @@ def test_stalled_exports_hold_up_no_other_call(db):
         stack.callback(may_go_on.set)
         assert all(stalled.acquire(timeout=30) for _ in range(40))
         assert db.put("large", "x" * 100_000).commit == 2
+
+
+def test_other_threads_go_on_after_the_main_one_has_ended(db, tmp_path):
+    program = """
+import os, threading, bucketlog
+
+def work():
+    threading.main_thread().join()
+    with bucketlog.open(timeout=20) as db, db.lease("deploy") as lease:
+        lease.put("large", os.urandom(50_000).hex())
+        print("saved")
+
+bucketlog.open().close()
+threading.Thread(target=work).start()
+"""
+    by_name = {name: value.replace("127.0.0.1", "localhost") for name, value in os.environ.items()}
+    done = run(program, tmp_path, by_name)
+    assert (done.stdout, done.stderr) == ("saved\n", "")
+
+
+def test_an_exit_from_a_callback_reaches_the_caller(db, tmp_path):
+    program = """
+import io, json, os, sys, bucketlog
+
+def progress(step, done, total):
+    if step == "uploading" and done:
+        sys.exit(42)
+
+with bucketlog.open() as db:
+    line = json.dumps({"key": "k", "value": os.urandom(900_000).hex()})
+    db.import_file(io.BytesIO(line.encode()), progress=progress)
+"""
+    assert run(program, tmp_path).returncode == 42
+
+
+def test_a_database_that_is_dropped_closes_its_loop(db, tmp_path):
+    """A fork waits for every loop that is not closed, and holds up renewals meanwhile."""
+    dropped = bucketlog.open(tmp_path)
+    dropped.get("k")
+    loop = dropped._thread.loop
+    del dropped
+    gc.collect()
+    until(loop.is_closed)

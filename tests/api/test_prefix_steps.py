@@ -63,3 +63,21 @@ async def test_an_unknown_step_is_not_taken_for_the_whole_delete(monkeypatch):
         world.bucket.on_write = lambda key, _: key == "head" and world.bucket.inject("outage")
         with pytest.raises(Unfinished, match="Run it again"):
             await node.run(node.db.delete_prefix("r/"))
+
+
+@virtual
+async def test_a_rewind_stops_the_steps(monkeypatch):
+    with World() as world:
+        node, other = await filled(world), await world.start("other")
+        before, rewinding = other.db.position.commit, []
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS - 1)
+
+        def rewind_once(_):
+            if not rewinding:
+                rewinding.append(world.bucket.inject("hold", "GET", "head", client=node.name))
+                rewinding.append(other.spawn(other.db.rewind(before)))
+                rewinding[1].add_done_callback(lambda _: world.bucket.heal())
+
+        with pytest.raises(Unfinished, match="rewound"):
+            await node.run(node.db.delete_prefix("r/", on_step=rewind_once))
+        assert len(await node.run(keys_of(node))) == KEYS + 2

@@ -1,13 +1,12 @@
 """Deleting a prefix that may hold more than one commit can."""
 
 from collections.abc import Awaitable, Callable
-from functools import partial
 
 from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Error, OutcomeUnknown, Unfinished
+from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.protocol import documents
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes, prefix_end
@@ -25,9 +24,16 @@ async def delete_in_steps(
     """The last step is `whole` itself, so that it also takes whatever was written behind the earlier ones."""
     [prefix] = whole.prefixes
     start, deleted, keys = prefix, 0, list[bytes]()
+
+    def next_step(view: LocalView) -> list[bytes]:
+        nonlocal whole
+        if (step := _next_step(start, prefix_end(prefix), start == prefix, view)) and not deleted:
+            whole = replace(whole, lineage=view.position.lineage)  # or it would delete what a rewind brings back
+        return step
+
     try:
-        while keys := await checkout.read(partial(_next_step, start, prefix_end(prefix), start == prefix), 0):
-            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
+        while keys := await checkout.read(next_step, 0):
+            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message, lineage=whole.lineage))
             start, deleted = keys[-1] + b"\0", deleted + len(keys)
             if on_step:
                 on_step(replace(saved, deleted=deleted))
@@ -36,6 +42,8 @@ async def delete_in_steps(
         in_doubt = len(keys) if isinstance(error, OutcomeUnknown) else 0
         if not (deleted or in_doubt):
             raise
+        if isinstance(error, Conflict):
+            raise Unfinished(f"It deleted {deleted:,} records, and stopped as the store was rewound.") from error
         count = f"{deleted:,} or {deleted + in_doubt:,}" if in_doubt else f"{deleted:,}"
         stopped = f"It deleted {count} records, and then stopped ({type(error).__name__})."
         raise Unfinished(f"{stopped} Run it again to finish.") from error

@@ -16,6 +16,7 @@ from bucketlog.errors import Error
 from bucketlog.job_clock import on_clock
 from bucketlog.leases.fences import borrowed_clock
 from bucketlog.tasks import call_on, stop
+from bucketlog.threads import new_loop
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -28,7 +29,7 @@ class LoopThread:
     """Runs the async API for blocking callers, and follows the log between their calls."""
 
     def __init__(self) -> None:
-        self.loop = asyncio.new_event_loop()
+        self.loop = new_loop()
         hold_during_forks(self.loop)
         self._pid = os.getpid()
         self._is_closed = False
@@ -100,11 +101,8 @@ class LoopThread:
         with self._starting:  # so that no call is left waiting on a loop that has stopped
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed and not self._ended.is_set():
-            (call := _Call(self.loop)).start(_end_other_tasks())
-            call.wait()
-            self.loop.call_soon_threadsafe(self.loop.stop)
+            call_on(self.loop, self.loop.stop)
             self._thread.join()
-            self.loop.close()
 
 
 class _Call:
@@ -170,10 +168,16 @@ def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
 
 
 def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
+    """It closes the loop itself, since a database that was dropped has no caller left to."""
     try:
-        loop.run_forever()
+        while True:
+            with suppress(SystemExit, KeyboardInterrupt):  # from a callback, whose task passes it on to the caller
+                loop.run_forever()
+                break
+        loop.run_until_complete(_end_other_tasks())
     finally:
         ended.set()
+        loop.close()
 
 
 async def _end_other_tasks() -> None:
