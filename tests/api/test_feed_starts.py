@@ -10,6 +10,20 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
+@pytest.mark.parametrize("delay_s", [0, 0.05, 0.5])
+@virtual
+async def test_a_feed_gives_the_write_that_follows_the_call(delay_s):
+    with World() as world:
+        a = await world.start("a", max_staleness=0, follow=False)
+        await a.db.put("k", "earlier")
+        world.bucket.inject("latency", "GET", "head", count=1, seconds=delay_s)
+        feed = a.db.watch()
+        await a.db.put("k", "first")
+        await asyncio.sleep(1)
+        await a.db.put("k", "second")
+        assert (await anext(feed)).value == "first"
+
+
 @virtual
 async def test_a_feed_that_could_not_start_says_so_once_and_then_starts():
     with World() as world:

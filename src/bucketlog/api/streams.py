@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from bucketlog.api.results import Position
 from bucketlog.history.events import Event
 from bucketlog.protocol.position import Position as LogPosition
-from bucketlog.tasks import retrieve_failure
 
 if TYPE_CHECKING:
     from bucketlog.api.writes import AsyncWrites
@@ -98,8 +97,7 @@ class AsyncWatch(AsyncStream[Event]):
                 await self._feed.close()
 
     def _now(self) -> Task[LogPosition]:
-        (syncing := asyncio.create_task(self._database._checkout.sync())).add_done_callback(retrieve_failure)
-        return syncing
+        return self._database._checkout.mark_now()
 
     async def _started(self) -> "Feed":
         if self._feed is None:

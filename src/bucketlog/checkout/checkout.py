@@ -94,6 +94,7 @@ class Checkout:
         self._is_closing = False
         self._is_closed = False
         self._background = Children()
+        self._marks: dict[asyncio.Task[Position], None] = {}
         self._readings: dict[asyncio.Task[Any], None] = {}
 
         # Following the log.
@@ -201,6 +202,19 @@ class Checkout:
         is_for_a_write, self._is_write_expected = self._is_write_expected, False
         await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
+
+    def mark_now(self) -> asyncio.Task[Position]:
+        """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
+        self._marks[task := asyncio.create_task(self.sync())] = None
+        task.add_done_callback(retrieve_failure)
+        task.add_done_callback(self._marks.pop)
+        return task
+
+    async def _after_marks(self) -> None:
+        for task in list(self._marks):
+            await asyncio.wait([task])
+            if not task.cancelled() and isinstance(task.exception(), Unavailable):  # which took a whole timeout
+                raise self.client.nothing_written()
 
     def expect_a_write(self) -> None:
         """For a caller that plans its write from what it reads: the next `sync` serves the write too."""
@@ -346,6 +360,7 @@ class Checkout:
             borrowing_writes[write] = fences
         try:
             with on_clock(slowest(clocks)):
+                await self._after_marks()
                 await self.require_home()
                 if self._access.is_doubted:
                     await self._access.require()
