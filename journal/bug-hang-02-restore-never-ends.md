@@ -9,8 +9,7 @@ State: fixed
 **Cause:** Each new try counted the parts that it already held as progress, and so did the waits of `--limit-download`
 and the check of an old copy.
 
-**Fix:** Each counts once, by name, until a restore ends. A process remembers 10,000 names, so a restore that reads more
-objects than that before the one that fails is still tried again.
+**Fix:** Each counts once, by name, and no name is forgotten while a catch-up is failing.
 
 **Cost:** None known.
 

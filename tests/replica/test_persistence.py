@@ -9,7 +9,8 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_record
 
 from bucketlog import DiskError, Unavailable
 from bucketlog.api.database import checkout_of
-from bucketlog_lab.simulation import virtual
+from bucketlog.bucket import client
+from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
 
@@ -24,7 +25,8 @@ async def with_parts_and_segments(world):
 @pytest.mark.parametrize("options", [{}, {"limit_download": 100}], ids=["full speed", "limited"])
 @pytest.mark.parametrize("fault", ["deleted", "missing", "internal", "denied"])
 @virtual
-async def test_a_restore_that_cannot_get_one_object_ends(fault, options):
+async def test_a_restore_that_cannot_get_one_object_ends(fault, options, monkeypatch):
+    monkeypatch.setattr(client, "_REMEMBERED_KEYS", 2)  # as with a very long log
     with World(tuning=ON_REQUEST) as world:
         await with_parts_and_segments(world)
         key = head_of(world).index.segments[-3].key
@@ -111,3 +113,27 @@ async def test_a_database_that_does_not_follow_polls_only_while_a_call_waits(cal
         polls = world.bucket.count("GET", "head", b.name)
         await asyncio.sleep(120)
         assert world.bucket.count("GET", "head", b.name) == polls > 0
+
+
+@pytest.mark.parametrize("seed", [0, 4])
+@virtual
+async def test_moves_fail_no_write_of_checkouts_that_share_a_machine(seed):
+    """What the machine shares is gone for a moment whenever a process changes place."""
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        mover = await world.start("mover")
+        for n in range(1, 4):
+            world.machine(f"w{n}").beside(world.machine("w0"))
+        nodes, is_done = [await world.start(f"w{n % 4}") for n in range(16)], False
+
+        async def write(node):
+            while not is_done:
+                await node.db.put(node.name, 1)
+                await asyncio.sleep(node.env.random.random() * 0.2)
+
+        writers = [node.spawn(write(node)) for node in nodes]
+        for n in range(4):
+            await asyncio.sleep(2)
+            await mover.run(mover.db.move(f"s3://virtual/place{n}"))
+        is_done = True
+        await asyncio.gather(*writers)
+        assert len(await records(mover.db)) == len(nodes)

@@ -307,10 +307,13 @@ class BucketClient:
         return result
 
     def note_progress(self, key: str) -> None:
-        if len(self._read_keys) > _REMEMBERED_KEYS:
-            self.forget_progress()
         self.progress += key not in self._read_keys
         self._read_keys.add(key)
+
+    def trim_progress(self) -> None:
+        """Only while no catch-up is failing, whose next try would pass for progress."""
+        if len(self._read_keys) > _REMEMBERED_KEYS:
+            self.forget_progress()
 
     def forget_progress(self) -> None:
         """Once a piece of work has ended, the same objects are progress for the next."""

@@ -265,4 +265,5 @@ class Replica:
 
     def _note_confirmed(self, sent_at: float, number: int = 0) -> None:
         self.known, self.lacks_news = self.known.confirming(sent_at, number), False
+        self._client.trim_progress()
         self.changed.notify()
