@@ -139,3 +139,18 @@ async def test_damaged_output_moves_as_it_is_and_replaces_no_sound_copy():
         await a.db.move(NEW)
         assert outputs(world.bucket.place(BACKUP)) == sound != outputs(world.bucket) == outputs(world.bucket.place(NEW))
         assert "damaged in the bucket" in (await a.db.jobs.show("one")).attempts[0].error
+
+
+@virtual
+async def test_a_move_onto_a_backup_drops_what_the_store_has_erased():
+    with World(tuning=ON_REQUEST) as world:
+        a, place = await world.start("a"), world.bucket.place(BACKUP)
+        await run_job(world, "one")
+        await a.db.snapshot()
+        await a.db.backup(BACKUP)
+        erased = {*outputs(place), *(key for key in place.keys("lineages/") if "/parts/" in key)}
+        await a.db.jobs.delete("one")
+        await a.db.snapshot(full=True)
+        await a.db.gc(keep_history=0)
+        await a.db.move(BACKUP)
+        assert erased and not erased & set(place.keys())

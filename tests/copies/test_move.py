@@ -284,3 +284,23 @@ async def test_under_load_no_write_is_lost_no_job_starts_twice_and_the_pause_is_
         found = await joined_records(world)
         assert (found["count"][0], found["jobs"][0]) == (len(waits), 120)
         assert len(starts) == len(set(starts)) == 120 and max(waits) < 5
+
+
+@pytest.mark.parametrize("mover", ["finishes", "dies as it opens"])
+@pytest.mark.parametrize("endpoint", [None, FAR])
+@virtual
+async def test_a_finished_move_leaves_no_commit_in_the_forwarding_address(endpoint, mover):
+    with World(tuning=ON_REQUEST) as world:
+        a, b, stale = [await world.start(name, follow=False) for name in ("a", "b", "stale")]
+        await a.db.put("token", "hunter2")
+        assert b"hunter2" in world.bucket.read("head")
+        new = world.bucket.place(NEW, endpoint)
+        if mover == "dies as it opens":
+            new.on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and a.crash()
+        await asyncio.wait([a.spawn(a.db.move(NEW, endpoint=endpoint))], timeout=60)
+        for _ in range(2):
+            assert (await b.db.move(NEW, endpoint=endpoint)).commit == 2
+        assert b"hunter2" not in world.bucket.read("head")
+        new.objects.clear()
+        await recover_to(stale, NEW, endpoint=endpoint)
+        assert "token" in await records((await start_at(world, "c", NEW, endpoint)).db)

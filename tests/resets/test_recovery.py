@@ -9,6 +9,8 @@ from bucketlog import Conflict, Corrupt, Diverged, HistoryGone, LeaseHeld, Lease
 from bucketlog.history.events import LineageChanged
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import user_lease
+from bucketlog.protocol.index import Configure
+from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -77,6 +79,45 @@ async def test_a_recovery_takes_later_commits_from_the_bucket_and_others_keep_wh
         with pytest.raises(Conflict, match="already been recovered"):
             await recover(ahead)
         assert (await old.db.gc()).objects == 0  # what was left behind may still be wanted
+
+
+@pytest.mark.parametrize("set_by", ["this release", "an earlier one"])
+@pytest.mark.parametrize("loss", ["missing", "rolled back"])
+@virtual
+async def test_a_recovery_keeps_the_history_setting(loss, set_by):
+    with World(tuning=ON_REQUEST) as world:
+        a, reader = await world.start("a", follow=False), await world.start("reader", follow=False)
+        earlier, year_s = world.bucket.read("head"), 365 * 86400
+        if set_by == "this release":
+            await a.db.gc(keep_history=year_s, remember=True)
+        else:
+            await a.db._checkout.commit(Request(edit=Configure(year_s)))
+            await a.db.gc()
+        await reader.db.sync()
+        world.bucket.delete("head") if loss == "missing" else world.bucket.write("head", earlier)
+        assert "kept for 365d" in (await recover(reader)).finding
+        assert head_of(world).index.history_s == year_s
+
+
+@virtual
+async def test_a_recovery_that_loses_a_race_deletes_its_snapshot():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        await fill(a.db, 3)
+        await b.db.sync()
+        world.bucket.delete("head")
+        swaps = [world.bucket.inject("hold", "PUT", "head", client=f"{name}.2", count=1) for name in "ab"]
+        recoveries = [asyncio.create_task(recover(node)) for node in (a, b)]
+        for swap in swaps:
+            await swap.reached()
+        swaps[0].release()
+        won = await recoveries[0]
+        swaps[1].release()
+        with pytest.raises(Conflict):
+            await recoveries[1]
+        uploads = [key for key in world.bucket.keys("lineages/") if "/parts/" in key or "/snapshots/" in key]
+        assert {key.split("/")[1] for key in uploads} == {won.lineage}
+        assert len(await joined_records(world)) == 3
 
 
 @virtual

@@ -5,6 +5,7 @@
 3. Copy what is still lacking, jobs' output too, and hand over the heartbeats.
 4. Swap the backup's `head` for a live one, one round further on. That round raises the floor past every upload to the
    old place, so a writer that follows uploads its objects again.
+5. Take that last `head` out of the forwarding address.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry
+from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
 from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, new_home, not_home, original_of, require_format
 from bucketlog.copies.backup import Copier
@@ -28,7 +29,8 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
-from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
+from bucketlog.protocol.places import Forward, Handover, Home, closed_head, handover_in
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
@@ -63,10 +65,28 @@ async def _closed_last(client: BucketClient) -> str | None:
     while forward and forward.endpoint is None:
         async with aclosing(client.at(forward.url)) as onward:
             found = await examine(onward)
-        if found.is_backup or found.round <= forward.round:
+        if not _has_opened(found, forward):
             break
+        async with aclosing(client.at(url)) as left:  # its mover may have died just after the opening
+            await _shed_handover(left, found.round)
         url, forward = forward.url, found.forward
     return url if forward else None
+
+
+def _has_opened(onward: Standing, forward: Forward) -> bool:
+    return not onward.is_backup and onward.round > forward.round
+
+
+async def _shed_handover(old: BucketClient, opened_at: int) -> None:
+    """The forwarding address must stay for ever, so the last commits go where they can be deleted with the others."""
+    try:
+        found = await examine(old)
+        if found.forward and found.forward.round < opened_at and (head := handover_in(found.body).head):
+            last = HeadBytes(head).header.position
+            await old.create(names.new_object("heads", last, old.env.random), found.body)
+            await old.swap(names.HEAD, closed_head(last.store_id, found.forward, Handover()), found.replaces)
+    except Unavailable as error:
+        logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
 
 
 def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
@@ -75,7 +95,14 @@ def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
 
 
 class _Open(Exception):
-    """Another run of the same move has finished it."""
+    """Another run of the same move has opened the new place."""
+
+
+class _Finished(Exception):
+    """It has also shed the handover, so only the new place says where the store is."""
+
+    def __init__(self, at: Position) -> None:
+        self.at = at
 
 
 class _Lull(LargeWrite):
@@ -106,16 +133,9 @@ class _Mover:
         self._revoked: set[str] = set()  # the tokens of open grants whose holders have stopped
 
     async def run(self, fences: Sequence[Fence]) -> Move:
-        to, home = self._to, None
+        to = self._to
         try:
-            if not (handover := await self._handover()):
-                await self._copier.back_up(reopens=True)
-                posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
-                await to.delete(posts)  # that another tool copied
-                home, handover = await new_home(to), await self._close(fences)
-            last = HeadBytes(handover.head).whole()
-            with suppress(_Open):
-                await self._open(last, handover, home or await self._resume(last))
+            opening = await self._finish(fences)
         except Error as error:
             if not self._may_be_closed:
                 raise
@@ -123,22 +143,41 @@ class _Mover:
                 f"The move has not finished, and the store may take no writes until it does. {error.problem}",
                 advice=f"Run `bucketlog move {to.bucket.url}` again.",
             ) from error
+        await _shed_handover(self._old, opening.round)
         if to.bucket.endpoint == self._old.bucket.endpoint:
             with suppress(Error):  # any later command follows too
                 await self._checkout.sync()
-        return Move(to.bucket.url, last.position.commit + 1, last.position.lineage.hex(), *self._copier.sent)
+        return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
+
+    async def _finish(self, fences: Sequence[Fence]) -> Position:
+        """Gives a position at which the store has been live at the new place."""
+        to, home = self._to, None
+        try:
+            if not (handover := await self._handover()):
+                await self._copier.prune(await self._copier.back_up(reopens=True))
+                posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
+                await to.delete(posts)  # that another tool copied
+                home, handover = await new_home(to), await self._close(fences)
+        except _Finished as finished:
+            return finished.at
+        last = HeadBytes(handover.head).whole()
+        with suppress(_Open):
+            await self._open(last, handover, home or await self._resume(last))
+        return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
 
     async def _handover(self) -> Handover | None:
         """None while the old place is open."""
         found = await examine(self._old)
         if found.forward is None:
             return None
-        handover = handover_in(found.body)
-        self._may_be_closed = leads_to(self._old.bucket, found.forward, self._to.bucket) and bool(handover.head)
-        if not self._may_be_closed:
-            cause = "move" if handover.head else "recover --to"
-            raise Conflict(f"`bucketlog {cause} {found.forward.url}` has closed this place. Finish that first.")
-        return handover
+        handover, is_ours = handover_in(found.body), leads_to(self._old.bucket, found.forward, self._to.bucket)
+        self._may_be_closed = is_ours and bool(handover.head)
+        if self._may_be_closed:
+            return handover
+        if is_ours and (there := await examine(self._to)).head and _has_opened(there, found.forward):
+            raise _Finished(there.head.position)
+        cause = "move" if handover.head else "move or recovery"
+        raise Conflict(f"A {cause} to {found.forward.url} has closed this place. Finish that first, or work there.")
 
     async def _resume(self, last: Head) -> Home:
         await self._require_waiting(last.position.round)

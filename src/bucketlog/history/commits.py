@@ -17,6 +17,7 @@ from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
 from bucketlog.history.past import snapshot_for
+from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
@@ -118,7 +119,8 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
-            if count or (not wanted.is_narrow and (query.system or max(own.keys, default=b"") < SYSTEM)):
+            is_for_users = max(own.keys, default=b"") < SYSTEM or own.keys == [HISTORY_KEY]
+            if count or (not wanted.is_narrow and (query.system or is_for_users)):
                 about = number, lineage, frame.time, note.author, note.message
                 commits.append(Commit(*about, "commit", users, system, is_partial=outline is not None, count=count))
         return commits

@@ -17,6 +17,7 @@ from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes, read_manifest
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.history import setting
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
@@ -30,6 +31,7 @@ from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
+from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import oldest_attachment
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
@@ -123,6 +125,8 @@ class _Collector:
         swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
         if swept.writes.keys:
             await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
+        if not self._changes_setting:
+            await checkout.update(lambda view: setting.first_note(view, self._before.index), self._fences, None)
         try:
             await self._change_history(is_asked_for)
         except Conflict:
@@ -156,7 +160,8 @@ class _Collector:
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
         if news:  # an edit takes no commit, so it would not show in the log
-            await self._commit(Request(message=f"gc: {', and '.join(news)}"))
+            writes = setting.noting(self._history_s) if self._changes_setting else Writes()
+            await self._commit(Request(writes, message=f"gc: {', and '.join(news)}"))
             self._done.append("was announced in the log")
         if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=float(self._history_s))))

@@ -1,7 +1,7 @@
 """Starts a new lineage from a verified checkout: where `head` was lost or rolled back, or at another place."""
 
-from collections.abc import Callable, Sequence
-from contextlib import aclosing, nullcontext, suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from bucketlog.checkout import (
     original_of,
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
+from bucketlog.history import setting
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
@@ -41,8 +42,8 @@ from bucketlog.resets.standing import Standing, examine, is_same_address, occupi
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
 from bucketlog.snapshots.folding import parts_of
-from bucketlog.snapshots.reports import Recovery
-from bucketlog.snapshots.uploads import Uploader
+from bucketlog.snapshots.reports import Recovery, spell_span
+from bucketlog.snapshots.uploads import Uploaded, Uploader
 
 
 async def recover(
@@ -180,22 +181,23 @@ class _Recovery:
             started = Lineage(start.lineage, held, "recover", commit, held.commit, beyond_trail(disputed, recent))
             index = Index([*ancestors(known, salvage, disputed), started], [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
-            index = replace(index, snapshots=[snapshot], history_s=(known or index).history_s, home=home)
+            index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
         if recent:  # so that checkouts a little behind can prove that they are
             await extend_trail(client, held.store_id, stretch_of(recent))
         await self._take_outputs()
-        kept = await self._before_replacing(client, found, found)
-        for fence in fences:  # no log is left to judge them
-            fence.check()
-        for earlier in reversed(self._to_close):  # the last is the one that may take writes
-            await self._predecessors.close(earlier, start.round, self._before_replacing)
         write = WriteState()
         write.id = id
         with naming_writes(write):
-            write.note_sent(frame.round)
-            report = await self._swap(found, kept, new_head, id)
+            async with self._withdrawn_if_refused(uploaded):
+                kept = await self._before_replacing(client, found, found)
+                for fence in fences:  # no log is left to judge them
+                    fence.check()
+                for earlier in reversed(self._to_close):  # the last is the one that may take writes
+                    await self._predecessors.close(earlier, start.round, self._before_replacing)
+                write.note_sent(frame.round)
+                report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
@@ -205,6 +207,17 @@ class _Recovery:
                     await note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
+
+    @asynccontextmanager
+    async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
+        """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
+        try:
+            yield
+        except (Conflict, Diverged):
+            with suppress(Unavailable):
+                if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
+                    await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
+            raise
 
     async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
         client, first = self._client, found
@@ -230,6 +243,9 @@ class _Recovery:
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
             await retry.pause()
 
+    def _history_s(self) -> float:
+        return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
+
     def _require_nothing_lost(self) -> None:
         if not self._may_discard:
             self._left_out.refuse()
@@ -243,6 +259,7 @@ class _Recovery:
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
+            + f" History starts again, and is kept for {spell_span(self._history_s())}."
             + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
             + " It goes on in format 2, which older releases cannot use." * self._was_old_format
         )

@@ -17,7 +17,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
-from bucketlog.protocol.places import handover_in
+from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -37,6 +37,7 @@ class Witness:
         for place in map(self._bucket.place, (*PLACES, BACKUP, COPY)):
             place.on_write, place.on_delete = partial(self._on_write, place), partial(self._on_delete, place)
         self._backed_up: dict[str, set[str]] = {}  # what each backup needs
+        self._forwards: dict[str, Forward | None] = {}  # the last at each place, until it opens again
         self._head: Head | None = None
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
@@ -83,7 +84,10 @@ class Witness:
     def _is_next_head(self, place: VirtualBucket, body: bytes) -> bool:
         """False for a backup's and a closed place's. At most one place may take rounds."""
         stage, kind, is_open = self._stage, kind_of(body), self._closed_at is None
-        if kind == Kind.CLOSED:
+        if kind == Kind.CLOSED and self._is_shed(place, body):
+            stage.reached["handover shed"] += 1
+        elif kind == Kind.CLOSED:
+            self._forwards[place.url] = forward_in(body)
             self._closed_at, last = self._closed_at or true_time(), handover_in(body).head
             is_recovery = not (last or is_open)  # of a move that did not finish
             if not is_recovery and (place is not self._bucket or HeadBytes(last).whole() != self._head):
@@ -99,11 +103,17 @@ class Witness:
                 stage.events.append(Troubled(began=self._closed_at, at=true_time()))
                 self._backed_up[place.url] = self._backed_up[self._bucket.url] = set()
                 self._require_outputs(place, body)
-            self._bucket, self._closed_at = place, None
+            self._bucket, self._closed_at, self._forwards[place.url] = place, None, None
             return True
         else:
             stage.fail("two live stores", f"{place.url} took a head while the store was at {self._bucket.url}")
         return False
+
+    def _is_shed(self, place: VirtualBucket, body: bytes) -> bool:
+        """The same forwarding address without its handover, once the store has gone on from there."""
+        forward = forward_in(body)
+        has_gone_on = forward and self._head and self._head.position.round > forward.round
+        return bool(has_gone_on) and forward == self._forwards.get(place.url) and not handover_in(body).head
 
     def _count_changes(self, before: Head, head: Head) -> None:
         old, new, reached = before.index, head.index, self._stage.reached
