@@ -1,13 +1,18 @@
-# leak-13: forwarding address
+# leak-13: after a move, an erased value stays in the old place's `head`
 
-State: open
+State: fixed
 
-Found by: the `suspects` tester, a model.
+**Found by** the tester of suspected bugs, a model.
 
-Showed: After a move, an erased value can stay in the old place's `head`.
+**Showed.** The old place was deleted but for `head`, as the manual allows. A value that was erased afterwards was still
+readable there.
 
-Cause: The forwarding address that `copies/move.py` leaves holds the last rounds.
+**Cause.** The forwarding address holds the last `head`, so that any checkout can finish the move, and kept it for ever.
 
-No fix has been made. Meanwhile: Erase it before moving.
+**Fix.** Once the new place is open, the mover puts that `head` among the old place's other objects, where a recovery
+still finds it and the owner can delete it, and leaves only the address. If the mover dies first, running the move again
+does it. The address left by an earlier release is emptied only by a `move` in a checkout that has yet to follow it.
 
-Test: `test_an_erasure_reaches_the_head_that_a_move_left_behind`, in `tests/known_issues/`, expected to fail.
+**Cost.** A move makes three more requests, after writes have resumed.
+
+**Test.** In `tests/copies/test_move.py`, `test_a_finished_move_leaves_no_commit_in_the_forwarding_address`.

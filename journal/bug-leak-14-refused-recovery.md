@@ -1,14 +1,17 @@
-# leak-14: refused recovery
+# leak-14: an erased value stays in what a refused `recover` uploaded
 
-State: open
+State: fixed
 
-Found by: the `operator` tester, a model.
+**Found by** the tester of the operator's tools, a model.
 
-Showed: An erased value stays in what a refused `recover` had uploaded.
+**Showed.** Two recoveries ran at once. The loser's snapshot outlived an erasure.
 
-Cause: `resets/recovery.py` uploads a snapshot under a new lineage, and an erasure does not delete the objects of a
-lineage that never began.
+**Cause.** It was named above the winner's floor, where collection must not delete, since another recovery may be
+running.
 
-No fix has been made. Meanwhile: Run one `recover` at a time.
+**Fix.** A recovery that is refused after its upload deletes it. One that is killed while it loses such a race still
+cannot.
 
-Test: `test_an_erasure_reaches_what_a_refused_recovery_uploaded`, in `tests/known_issues/`, expected to fail.
+**Cost.** None known.
+
+**Test.** In `tests/resets/test_recovery.py`, `test_a_recovery_that_loses_a_race_deletes_its_snapshot`.

@@ -3,11 +3,8 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
-from copies.places import NEW
-from maintenance.test_erasure import SECRET, files_with_secret, holds_secret, objects_with_secret
+from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
 from open_bugs import expect, open_bug
-from upkeep_helpers import recover
 
 import bucketlog
 from bucketlog_lab.simulation import virtual
@@ -50,35 +47,6 @@ async def test_an_erasure_reaches_a_checkout_on_a_disk_that_is_short_of_room(wor
         await b.run(erase(b.db))
         await b.run(b.db.sync())
         expect(not files_with_secret(b.machine.path), "the value is still in the checkout")
-
-
-@open_bug("leak-13")
-@virtual
-async def test_an_erasure_reaches_the_head_that_a_move_left_behind(world):
-    a = await world.start("a")
-    await a.db.put("token", SECRET)
-    await a.run(a.db.move(NEW))
-    await a.run(erase(a.db))
-    expect(not holds_secret(world.bucket.read("head")), "the value is still in the old place's head")
-
-
-@open_bug("leak-14")
-@virtual
-async def test_an_erasure_reaches_what_a_refused_recovery_uploaded(world):
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    await a.db.put("token", SECRET)
-    await b.db.sync()
-    world.bucket.delete("head")
-    swaps = [world.bucket.inject("hold", "PUT", "head", client=f"{name}.2", count=1) for name in "ab"]
-    recoveries = [a.spawn(recover(a)), b.spawn(recover(b))]
-    for swap in swaps:
-        await swap.reached()
-    world.bucket.heal()
-    await recoveries[0]
-    with pytest.raises(bucketlog.Conflict):
-        await recoveries[1]
-    await a.run(erase(a.db))
-    expect(not objects_with_secret(world), f"the value is still in {objects_with_secret(world)}")
 
 
 @open_bug("refused-02")
