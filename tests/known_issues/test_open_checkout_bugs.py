@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from lease_stage import take
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect, open_bug
 from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
 from upkeep_helpers import head_of
 
@@ -11,21 +11,6 @@ from bucketlog import Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.bucket import Downlink
-
-
-@open_bug("extra-02")
-@virtual
-async def test_a_copy_of_a_checkout_does_not_cancel_the_write_that_the_original_is_making(world):
-    a = await world.start("a")
-    swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
-    writing = a.spawn(a.db.put("original", 1))
-    await swap.reached()
-    a.machine.clone("copy")
-    copy = await world.start("copy")
-    await copy.run(copy.db.put("copy", 1))
-    swap.release()
-    with expect_no(Unavailable, "withdrawn"):
-        await writing
 
 
 @open_bug("extra-03")

@@ -323,6 +323,64 @@ async def test_a_large_commit_that_a_rewind_overtakes_is_refused(count):
             await writing
 
 
+@virtual
+async def test_outcome_is_unknown_while_it_cannot_be_told_whether_this_is_the_live_store(monkeypatch):
+    async def unreachable(*_):
+        raise Unavailable("Nothing was written. Could not catch up.")
+
+    with World() as world:
+        a = await world.start("a")
+        world.bucket.inject("hold_reply", "PUT", "head")
+        with pytest.raises(TimeoutError) as timed_out:
+            await asyncio.wait_for(a.db.put("k", 1), 0.5)
+        monkeypatch.setattr(checkout_of(a.db)._replica.residence, "require", unreachable)
+        with pytest.raises(OutcomeUnknown) as unknown:
+            await a.db.outcome(*write_ids(timed_out.value))
+        assert "Nothing was written" not in str(unknown.value)
+
+
+@virtual
+async def test_a_call_that_finds_nothing_to_do_straight_after_a_cancel_settles_the_cancelled_write():
+    with World() as world:
+        a = await world.start("a", max_staleness=0)
+        swap = world.bucket.inject("hold", "PUT", "head", count=1)
+        pausing = asyncio.create_task(a.db.queues.pause("q"))
+        await swap.reached()
+        pausing.cancel()
+        await a.db.queues.resume("q")
+        swap.release()
+        await asyncio.sleep(5)
+        assert not any(queue.is_paused for queue in await a.db.queues.list())
+
+
+@pytest.mark.parametrize("is_rewound_after", [False, True])
+@virtual
+async def test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind(is_rewound_after):
+    with World() as world:
+        host, b = await world.start("a"), await world.start("b")
+        await b.db.put("price", 0)
+        if not is_rewound_after:
+            await b.db.rewind(0)
+        await host.db.sync()
+        swap, ids = world.bucket.inject("hold", "PUT", "head", client="a", count=1), []
+
+        async def serve():
+            with doubts.witnessed_by(lambda id: not ids.append(id)):
+                await host.db.put("price", 1)
+
+        host.spawn(serve())
+        await swap.reached()
+        host.crash()
+        if is_rewound_after:
+            await b.db.rewind(0)
+        caller = await world.start("a")
+        with doubts.left_in_doubt(ids[-1]) as write:
+            await checkout_of(caller.db).take_over(write)
+            with suppress(Conflict):
+                await caller.db.put("price", 1)
+        assert bool(await caller.db.get("price")) != is_rewound_after
+
+
 # Real signals
 
 

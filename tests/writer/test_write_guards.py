@@ -15,8 +15,10 @@ from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import encode_attachment
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.replica.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
+from bucketlog.writer import large
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import Preparations
 from bucketlog.writer.pending import Exposure, Write
@@ -375,3 +377,30 @@ async def test_saved_writes_leave_nothing_for_the_garbage_collector():
             assert sum(isinstance(each, Write) for each in gc.get_objects()) <= before
         finally:
             gc.enable()
+
+
+@virtual
+async def test_a_killed_writers_doubts_share_one_download_of_the_trail():
+    with World(tuning=NOTHING_INLINE) as world:
+        a, b = await two_checkouts(world)
+        reply = world.bucket.inject("hang_reply", "PUT", "head", client="a", count=1)
+        for n in range(40):
+            a.spawn(a.db.put(f"k/{n}", n))
+        await reply.reached()
+        await asyncio.sleep(0.1)
+        a.crash()
+        await forget_history(b)
+        downloads = world.bucket.inject("latency", "GET", TRAIL, client="a.2", seconds=0.1)
+        await (await world.start("a", follow=False)).db.put("next", 1)
+        assert 0 < downloads.fired <= 2
+
+
+@virtual
+async def test_a_prefix_whose_keys_no_reader_would_expand_is_not_deleted_in_one_commit(monkeypatch):
+    with World(tuning=Tuning(large_keys=2)) as world:
+        a = await world.start("a")
+        await a.db.commit(put={f"old/{n:04000}": n for n in range(100)})
+        monkeypatch.setattr(large, "MAX_EXPANDED_BYTES", 300_000, raising=False)
+        with pytest.raises(InvalidInput, match="in steps"):
+            await a.db.commit(delete_prefix=["old/"], put=dict.fromkeys("abc"))
+        assert (await a.db.sync()).commit == 1

@@ -8,6 +8,8 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
@@ -19,7 +21,7 @@ from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
@@ -31,6 +33,7 @@ from bucketlog.replica.tidying import keep_compact
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.order import behind_interrupted
 from bucketlog.writer.pending import CLOSED, Fence
 
 if TYPE_CHECKING:
@@ -89,6 +92,7 @@ class Checkout:
         self._access = WriteAccess(folder, client)
         self._doubts = Doubts(folder)
         self._saved_by_host: Decision | None = None
+        self._lineage_of_host: bytes | None = None
         self._is_write_expected = False
         self._is_following = self._is_tended = False
         self._is_closing = False
@@ -355,6 +359,8 @@ class Checkout:
         if saved := self._saved_by_host:
             self._saved_by_host = None
             return self._noted(await self._committer.adopt(saved, request))
+        if lineage := self._lineage_of_host:
+            self._lineage_of_host, request = None, replace(request, lineage=request.lineage or lineage)
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:
             borrowing_writes[write] = fences
@@ -406,13 +412,17 @@ class Checkout:
         `commit` and `update` begin with it. So must any other call that reads to see whether it need write, since
         "there is nothing to do" takes its place in the caller's order of writes as a commit does.
         """
+        await behind_interrupted(self.client, self.folder, self.timeout_s)
         if self._doubts.ids():
             await self.require_home()
             await self._committer.settle_doubts(self.timeout_s)
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
-        await self.require_home()  # a copy cannot tell
+        try:
+            await self.require_home()  # a copy cannot tell
+        except Unavailable as error:
+            raise OutcomeUnknown(str(self.client.unavailable("read the log")), id.hex()) from error
         if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
             with suppress(Unavailable):
                 await self._access.require()
@@ -424,6 +434,10 @@ class Checkout:
         self._doubts.add(write.id)
         write.decide(decision := await self.outcome(write.id))
         self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
+        if not self._saved_by_host:  # it must not pass a rewind by being sent again
+            head, first_round = await self.head(), window_of(write.id).start
+            forks = (it.fork for it in head.index.lineages if it.fork and it.fork.round + 1 >= first_round)
+            self._lineage_of_host = next(forks, head.position).lineage
 
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""

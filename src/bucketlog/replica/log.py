@@ -1,7 +1,9 @@
 """Patient reads of the log: they try until they have an answer, and the caller sets the time limit."""
 
+import asyncio
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing, suppress
+from itertools import takewhile
 from typing import cast
 
 from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry
@@ -27,6 +29,8 @@ class Log:
         self._local = local
         self.replica = Replica(client, local, store_id)
         self.poller = Poller(self.replica, local, client, interval_s)
+        self._finders, self._reading_trail = 0, asyncio.Lock()
+        self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 
     async def sync(self) -> None:
         """Reach a head that was current after this call began."""
@@ -86,6 +90,15 @@ class Log:
 
     async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
         """If its round has been collected, it names no key."""
+        self._finders += 1
+        try:
+            return await self._find_decision(id, after, through)
+        finally:
+            self._finders -= 1
+            if not self._finders:
+                self._receipts = None
+
+    async def _find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
         while True:
             try:
                 async with aclosing(self.rounds(after, through)) as batches:
@@ -95,13 +108,22 @@ class Log:
                         after = frames[-1].round
                 return None
             except HistoryGone:
-                from bucketlog.replica.trail import read_receipts
-
-                if not (receipts := await read_receipts(self._client, await self.whole_head(), after, through)):
+                if not (receipts := await self._receipts_of(after, through)):
                     raise
                 if decision := _decision_in(receipts, id):
                     return decision
                 after = receipts[-1].round
+
+    async def _receipts_of(self, after: int, through: int) -> list[Receipt]:
+        """Up to the first round that has none. A killed writer may leave thousands of ids, which share one download."""
+        from bucketlog.replica.trail import read_receipts
+
+        head = await self.whole_head()
+        async with self._reading_trail:
+            if not self._receipts or self._receipts[0] < head.index.floor:
+                self._receipts = head.index.floor, await read_receipts(self._client, head)
+            by_round = self._receipts[1]
+        return [by_round[round] for round in takewhile(by_round.__contains__, range(after + 1, through + 1))]
 
     async def close(self) -> None:
         await self.poller.close()

@@ -56,15 +56,11 @@ async def is_on_trail(client: BucketClient, head: Head, held: Position) -> bool 
     return _has(_proven(await _read(client, head), head), held.round, held.chain)
 
 
-async def read_receipts(client: BucketClient, head: Head, after: int, through: int) -> list[Receipt]:
-    """Of the rounds in (after, through], up to the first that has none."""
+async def read_receipts(client: BucketClient, head: Head) -> dict[int, Receipt]:
+    """Those of that head's log, by round."""
     trail = await _read(client, head)
-    proven, wanted = _proven(trail, head), (each for each in trail.receipts if after < each.round <= through)
-    by_round = {each.round: each for each in wanted if _has(proven, each.round, each.mark)}
-    receipts: list[Receipt] = []
-    while receipt := by_round.get(after + 1 + len(receipts)):
-        receipts.append(receipt)
-    return receipts
+    proven = _proven(trail, head)
+    return {each.round: each for each in trail.receipts if _has(proven, each.round, each.mark)}
 
 
 async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, receipts: Sequence[Receipt] = ()) -> None:

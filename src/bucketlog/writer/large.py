@@ -14,9 +14,10 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.errors import Conflict, Error, HistoryGone, Unavailable
+from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_commit_size, require_deletable
+from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame, attachment_payload, attachment_writes
 from bucketlog.protocol.index import Index
@@ -29,6 +30,7 @@ from bucketlog.tasks import Flag, retrieve_failure
 from bucketlog.tuning import Tuning
 
 _RESTORE_S = 1.0
+_FRAMING_BYTES = 16  # at most, beside each record in an attachment
 _ABSORB_KEY_S, _ABSORB_BYTE_S = 3e-6, 1e-8
 _MOST_GUESSES = 3
 
@@ -130,9 +132,15 @@ class LargeCommit(LargeWrite):
 def keys_under(request: Request, view: LocalView) -> list[bytes]:
     """Those that its prefixes delete, and that it does not write otherwise."""
     doomed: dict[bytes, None] = {}
+    room = MAX_EXPANDED_BYTES - request.writes.size() - _FRAMING_BYTES * len(request.writes.keys)
     for prefix in Prefixes(request.prefixes).outermost:
-        rows = islice(view.scan(prefix, prefix_end(prefix)), MAX_COMMIT_RECORDS + 1)
-        doomed.update((key, None) for key, _, _ in rows)
+        for key, _, _ in islice(view.scan(prefix, prefix_end(prefix)), MAX_COMMIT_RECORDS + 1):
+            doomed[key] = None
+            if (room := room - len(key) - _FRAMING_BYTES) < 0:  # no reader would expand its attachment
+                raise InvalidInput(
+                    f"The keys that start with {show_key(prefix)!r} are too long in all for one commit. Nothing was "
+                    "deleted: use `del --prefix` or `db.delete_prefix`, which go in steps."
+                )
         require_deletable(len(doomed), show_key(prefix))
     named = {*request.writes.keys, *(key for key, _ in request.adds + request.patches)} if doomed else ()
     return [key for key in doomed if key not in named]
