@@ -1,16 +1,19 @@
-# leak-11: erasure in the checkout
+# leak-11: an erased value stayed in the checkout
 
-State: open
+State: fixed
 
-Found by: the `local` tester, a model.
+**Found by** the `local` tester, a model.
 
-Showed: An erased value stays in a checkout that an idle program has open, or whose disk is over half full, and `gc`
-exits 0.
+**Showed.** `gc` exited 0 and left it, beside an idle program, its forked workers, or on a half-full disk.
 
-Cause: `local/compaction.py` puts off the purge while another process has the old files open, or while less than twice
-the copy's size is free, and nothing reports that.
+**Cause.** A database that does not follow kept the files that it had last read, and a forked child shared that lock.
+The rewrite waited for twice the copy's size to be free, and said nothing.
 
-No fix has been made. Meanwhile: Close the program or free space, then `sync`.
+**Fix.** Such a database looks at the local state every 15 s, and a forked child drops what it inherits. The next
+command then deletes the files. The rewrite needs the copy's size, and an erasure that lacks it raises `Unfinished`.
 
-Test: `test_an_erasure_reaches_a_checkout_that_an_idle_program_has_open`,
-`test_an_erasure_reaches_a_checkout_on_a_disk_that_is_short_of_room`, in `tests/known_issues/`, expected to fail.
+**Cost.** None known.
+
+**Test.** `test_an_erasure_reaches_a_checkout_that_an_idle_program_has_open`,
+`test_an_idle_forked_worker_keeps_no_erased_record` and
+`test_an_erasure_needs_only_the_copys_size_free_and_says_so_if_it_lacks_that`.

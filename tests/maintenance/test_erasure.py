@@ -253,3 +253,62 @@ async def test_an_erasure_that_cannot_cut_the_oldest_segment_says_so(is_damaged)
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
         assert objects_with_secret(world) == []
+
+
+async def joined_with_the_secret(world):
+    a = await world.start("a", follow=False)
+    await a.db.commit(put={"token": SECRET, "other": 1} | {f"k{n}": str(n**9) for n in range(3000)})
+    await a.db.snapshot()
+    b = await world.start("b", follow=False)
+    assert files_with_secret(b.machine.path)
+    return b
+
+
+@virtual
+async def test_an_erasure_reaches_a_checkout_that_an_idle_program_has_open():
+    with World() as world:
+        idle = await joined_with_the_secret(world)
+        await idle.db.get("other")
+        b = await world.start("b", follow=False)
+        await b.db.delete("token")
+        await b.db.snapshot()
+        await b.db.gc(keep_history=0)
+        await asyncio.sleep(60)
+        await b.db.sync()
+        await b.db.close()
+        assert files_with_secret(b.machine.path) == []
+
+
+@virtual
+async def test_an_erasure_needs_only_the_copys_size_free_and_says_so_if_it_lacks_that():
+    with World() as world:
+        b = await joined_with_the_secret(world)
+        size = (await b.db.status()).bucket.snapshot_bytes
+        await b.db.delete("token")
+        await b.db.snapshot()
+        b.machine.set_free_bytes(size // 2)
+        with pytest.raises(bucketlog.Unfinished, match="lacks the room"):
+            await b.db.gc(keep_history=0)
+        b.machine.set_free_bytes(size * 3 // 2)
+        await b.db.gc(keep_history=0)
+        assert files_with_secret(b.machine.path) == []
+
+
+def test_an_idle_forked_worker_keeps_no_erased_record(url, tmp_path):
+    bucketlog.init(url, tmp_path / "a")
+    with bucketlog.open(tmp_path / "a", follow=False) as db:
+        db.commit(put={"token": SECRET, "other": 1})
+        db.snapshot()
+    bucketlog.join(url, tmp_path / "b")
+    program = """
+import multiprocessing, bucketlog
+with bucketlog.open(follow=False) as db:
+    db.get("other")
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        pool.apply(int)
+        db.delete("token")
+        db.snapshot()
+        db.gc(keep_history=0)
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path / "b", check=True)
+    assert files_with_secret(tmp_path / "b") == []

@@ -36,7 +36,7 @@ from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
-from bucketlog.errors import Corrupt, Diverged, HistoryGone, InvalidInput, NotLive, Unavailable
+from bucketlog.errors import Corrupt, Diverged, Error, HistoryGone, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
@@ -67,6 +67,8 @@ if TYPE_CHECKING:
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _MOST_POLLS_PER_S = 1_000_000
 
+_UNPIN_EVERY_S = 15.0
+
 
 class AsyncDatabase(AsyncWrites):
     """An open checkout. `None`, `False` and empty results are confirmed answers: a failed read raises.
@@ -82,6 +84,8 @@ class AsyncDatabase(AsyncWrites):
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
         if follow:
             checkout.follow()
+        else:
+            checkout.in_background(_unpin_old_files(checkout))
         self._unasked_upkeep = checkout.in_background(_keep_up_the_store(checkout)) if follow else None
 
     async def close(self) -> None:
@@ -680,6 +684,14 @@ def when_dropped(
     finalizer = weakref.finalize(owner, call_on, loop, start)
     finalizer.atexit = False
     return finalizer.detach
+
+
+async def _unpin_old_files(checkout: Checkout) -> None:
+    """A database that lies idle would keep the files that it last read, and any erased record in them."""
+    while True:
+        await asyncio.sleep(_UNPIN_EVERY_S)
+        with suppress(Error):
+            checkout.status()
 
 
 async def _keep_up_the_store(checkout: Checkout) -> None:

@@ -227,7 +227,7 @@ class Compactor:
             return None
         self.sweep()  # a fold that was killed may have left as much again
         with disk_errors(folder):
-            if env.free_disk_bytes(folder) < 2 * tables.size:
+            if env.free_disk_bytes(folder) < (1 if is_wanted else 2) * tables.size:
                 return None
         cache = machine_cache(env, folder) if can_wait and fullness < _OVERDUE else None
         return cache.claim("fold") if cache else PoolClaim(folder, None)

@@ -1,11 +1,13 @@
 """The local copy, as the layers above see it. Any number of threads and processes may use one at once."""
 
 import math
+import os
 import threading
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
+from weakref import WeakSet
 
 from msgspec.structs import replace
 
@@ -39,6 +41,18 @@ _MOST_LAYERS_PER_TAIL: Final = 8
 _ROUNDS_PER_WRITE: Final = 256  # they are read back and forgotten together
 
 
+_copies: WeakSet["LocalCopy"] = WeakSet()
+
+
+def _unpin_all() -> None:
+    """A forked child shares its parent's locks, and would keep erased records for as long as it lives."""
+    for copy in list(_copies):
+        copy.unpin()
+
+
+os.register_at_fork(after_in_child=_unpin_all)
+
+
 class LocalCopy:
     """A prefix of the log, on disk. Given a store, it raises `Diverged` if the folder is ever found to hold another."""
 
@@ -51,6 +65,7 @@ class LocalCopy:
         self._database = self.files.database
         self._newest: tuple[CopyState, LocalView] | None = None
         self._layers: tuple[CopyState, Sequence[AnyLayer]] | None = None  # that view's, which may outlast its tables
+        _copies.add(self)
 
     def close(self) -> None:
         """Views stay valid. A `compact` or `folded_parts` in another thread stops soon."""
@@ -225,10 +240,19 @@ class LocalCopy:
             if not quick or state.tail_bytes >= _LARGE_TAIL_BYTES:
                 release_free_memory()
 
-    def purge(self) -> None:
-        """Slow. Leave no byte of the records that the store's history no longer holds."""
+    def purge(self) -> bool:
+        """Slow. Leave no byte of the records that the store's history no longer holds, but in open views' files.
+
+        False if the disk lacks the room.
+        """
         with suppress(Stopped):
             self._compactor.purge(quick=False, can_wait=False)
+        return (state := self.files.state()).folded_round >= state.history_round
+
+    def unpin(self) -> None:
+        """Only views keep files from here on."""
+        self._newest = None
+        self.files.release_all()
 
     def sweep(self) -> None:
         """Delete the files that neither the state nor any view needs."""

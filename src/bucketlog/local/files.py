@@ -60,6 +60,9 @@ class Files:
         self._open = {state.parts: parts, state.runs: runs}
         return Tables(parts, runs)
 
+    def release_all(self) -> None:
+        self._open = {}
+
     def release_all_but(self, state: CopyState) -> None:
         if self._open and (*self._open,) != state.table_sets:
             self._open = {name: tables for name, tables in self._open.items() if name in state.table_sets}

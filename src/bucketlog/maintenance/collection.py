@@ -147,7 +147,11 @@ class _Collector:
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
         with checkout.noting_damage():
-            await checkout.env.offload(checkout.purge)
+            if not await checkout.env.offload(checkout.purge) and self._is_erasure:
+                raise Unfinished(
+                    "The bucket's history is erased, but this checkout's disk lacks the room to rewrite its copy. "
+                    "Free as much as the copy takes, and run this again."
+                )
         if self._is_erasure and _reaches_past_history(head.index, self._oldest.position.round):
             raise Unfinished(
                 "The oldest segment could not be rewritten, so it still holds commits from before the history. "
