@@ -1,13 +1,16 @@
-# other-25: new traits
+# other-25: writes failed for a minute after new `traits` were uploaded
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: After a denied write, an open database ignores new `traits` for up to a minute.
+Showed: After a denied write, an open database ignored new `traits` for up to a minute.
 
-Cause: `bucket/traits.py` reads them again at most once in 60 s.
+Cause: `bucket/traits.py` read them again at most once in 60 s.
 
-No fix has been made. Meanwhile: Wait, or open it again.
+Fix: They are read after every denial of a conditional write. A gap of one second was tried first, and was not enough: a
+checkout that has been denied gives up sooner than that.
 
-Test: `test_an_open_database_reads_new_traits_at_its_next_denial`, in `tests/known_issues/`, expected to fail.
+Cost: A denied write costs up to two more requests for each try.
+
+Test: `test_an_open_database_reads_new_traits_at_its_next_denial`, in `tests/bucket/test_traits.py`.

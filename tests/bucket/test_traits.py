@@ -245,3 +245,44 @@ def test_a_move_back_to_a_cleared_place_stores_its_traits_again(store, url, fold
         db.move(first)
         db.put("k", 1)
     assert store.read(f"{first}/traits") == traits
+
+
+def encryptions_at(store, place):
+    client, bucket = s3_client(store.environ()), place.split("/")[2]
+    said = [client.head_object(Bucket=bucket, Key=key.split("/", 3)[3]) for key in store.list(f"{place}/")]
+    return {each.get("ServerSideEncryption") for each in said}
+
+
+@pytest.mark.parametrize("command", ["backup", "move", "recover"])
+def test_a_copy_takes_an_encryption_that_the_checkout_has_not_met(store, url, folders, command):
+    [path] = checkouts(f"{url}/first", folders, 1)
+    store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
+    if command == "recover":
+        bucketlog.recover(path, to=f"{url}/copy", force=True)
+    else:
+        store.set_faults([Fault("internal", method="GET", prefix=f"{url}/first/traits", count=3)])
+        with bucketlog.open(path, follow=False) as db:
+            getattr(db, command)(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"AES256"}
+
+
+def test_an_earlier_backup_takes_the_encryption_that_its_store_gains(store, url, folders):
+    [path] = checkouts(f"{url}/first", folders, 1)
+    with bucketlog.open(path, follow=False) as db:
+        db.backup(f"{url}/copy")
+        db.put("k", 1)
+        store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
+        store.set_faults([Fault("require_sse", prefix=f"{url}/copy")])
+        db.backup(f"{url}/copy")
+    assert store.read(f"{url}/copy/traits") == with_checksum(b'{"sse":"AES256"}')
+
+
+def test_an_open_database_reads_new_traits_at_its_next_denial(store, url, folders):
+    [path] = checkouts(url, folders, 1)
+    with bucketlog.open(path, follow=False) as db:
+        store.set_faults([Fault("require_sse", method="PUT")])
+        with pytest.raises(bucketlog.Error, match="AccessDenied"):
+            db.put("k", 1)
+        store.write(f"{url}/traits", b'{"sse":"AES256"}')
+        db.put("k", 2)
+        assert db.get("k").value == 2

@@ -57,6 +57,8 @@ class _Probe:
         self.expiration = ""
 
     async def run(self, keep: bool) -> None:
+        if self._traits and self._traits.origin:  # one try, since a recovery's origin may be gone
+            await self._traits.origin.refresh(self._deadline.request_timeout_s())
         # At once, since some servers take seconds over each race. And each to its end, or a PUT could outlive its key.
         ends = await asyncio.gather(*map(self._test, self._keys), return_exceptions=True)
         if failures := [end for end in ends if end is not None]:

@@ -80,7 +80,7 @@ class S3Bucket:
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
         self.traffic = Traffic()
-        self.traits = TraitSource(self, env)
+        self.traits = TraitSource(self)
 
     @property
     def settings(self) -> Settings | None:
@@ -147,7 +147,8 @@ class S3Bucket:
         if isinstance(traits, Unknown):
             return traits
         answer = await self._request("PUT", key, {}, traits.put_headers(replaces), body, timeout_s, replies.read_put)
-        if isinstance(answer, Unknown) and answer.code.startswith(("AccessDenied", "KMS.")):
+        # A policy that demands conditions denies every write without one, which must not slow the others.
+        if isinstance(answer, Unknown) and answer.code.startswith(("AccessDenied", "KMS.")) and replaces != WHATEVER:
             self.traits.doubt()
         return answer
 

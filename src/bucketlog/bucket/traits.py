@@ -3,7 +3,6 @@
 A checkout notes them when it joins, so its writes spend no request on them.
 """
 
-import math
 import re
 from contextlib import suppress
 from pathlib import Path
@@ -15,14 +14,12 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.checksums import checked_json, with_checksum
 from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Stored, Unknown
-from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused
 
 TRAITS: Final = "traits"  # the object's key, and the name of a checkout's note
 KMS: Final = "aws:kms"
 SSE_KINDS: Final = "AES256", KMS
 SSE_HEADER: Final = "x-amz-server-side-encryption"
-_REREAD_GAP_S = 60.0
 
 
 class Traits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -55,13 +52,11 @@ class Traits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 class TraitSource:
     """Knows a place's traits, or reads them before the first PUT. It never forgets them for want of an answer."""
 
-    def __init__(self, bucket: Bucket, env: Environment) -> None:
+    def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
-        self._env = env
         self.known: Traits | None = None
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
-        self._read_at = -math.inf
         self._note: Path | None = None
 
     def choose(self, traits: Traits) -> None:
@@ -90,18 +85,25 @@ class TraitSource:
 
     def doubt(self) -> None:
         """A PUT was denied. The bucket may have a new policy, and the store new traits to meet it."""
-        self._is_doubted = not self._is_chosen and self._env.now() - self._read_at > _REREAD_GAP_S
+        self._is_doubted = not self._is_chosen
 
     async def get(self, timeout_s: float) -> Traits | Unknown:
         if self.known is not None and not self._is_doubted:
             return self.known
+        found = await self.refresh(timeout_s)
+        if isinstance(found, Unknown):
+            return self.known or replace(found, hint=found.hint if found.hint is Hint.DENIED else Hint.UNSENT)
+        return found
+
+    async def refresh(self, timeout_s: float) -> Traits | Unknown:
+        """Ask the bucket, since a note may be older than the store's encryption."""
         found = await self._read(timeout_s)
         if found is None and self.known is None and self.origin is not None:
             found = await self.origin.get(timeout_s)
             found = found if isinstance(found, Unknown) else replace(found, bare_etags=False)  # it is another server's
         if isinstance(found, Unknown):
-            return self.known or replace(found, hint=found.hint if found.hint is Hint.DENIED else Hint.UNSENT)
-        self.known, self._is_doubted, self._read_at = found or self.known or Traits(), False, self._env.now()
+            return found
+        self.known, self._is_doubted = found or self.known or Traits(), False
         if self._note is not None:
             self.note_in(self._note.parent)
         return self.known

@@ -11,9 +11,11 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, Deadline, Missing, Retry
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Deadline, Missing, Retry
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
 from bucketlog.errors import Corrupt, Diverged, JoinRefused
 from bucketlog.jobs.output import of_pruned_jobs
@@ -143,6 +145,7 @@ class Copier:
         """A place that holds nothing but an earlier state of this store."""
         to, retry, deadline = self._to, Retry(self._to.env), Deadline(self._to.env, self._to.patience_s)
         is_tested = False
+        await self._take_encryption()
         while (found := await examine(to)).replaces == CREATE:
             if await has_remains(to):
                 if (found := await examine(to)).store_id:  # another backup came first
@@ -164,7 +167,18 @@ class Copier:
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
+        elif not is_tested and isinstance(to.bucket, S3Bucket):  # the store may have gained its encryption since
+            publish = partial(to.bucket.traits.publish, REQUEST_TIMEOUT_S)
+            await to.until_answered(Action.WRITE, f"upload {to.bucket.url}/{TRAITS}", publish)
         return found
+
+    async def _take_encryption(self) -> None:
+        """What the store asks for now, unless the target has traits of its own."""
+        if isinstance(self._source.bucket, S3Bucket) and isinstance(self._to.bucket, S3Bucket):
+            self._to.bucket.traits.origin = self._source.bucket.traits
+            for client, traits in (self._source, self._source.bucket.traits), (self._to, self._to.bucket.traits):
+                read = partial(traits.refresh, REQUEST_TIMEOUT_S)
+                await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
 
     async def _has_left(self, forward: Forward) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""
