@@ -1,14 +1,20 @@
-# loss-59: replication turned on
+# loss-59: turning on two-way replication under open databases lost saved writes
 
-State: open
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
-Showed: Turning on two-way replication under open databases can lose saved writes.
+Showed: Two MinIO sites began to replicate, and one writer was routed to the second. Each site accepted a swap of the
+same version, and 7 of 27 confirmed writes were lost.
 
-Cause: `bucket/replies.py` looks for the mark of replication in reads. MinIO leaves it out of a 304 and of the reply to
-a PUT, so each site accepts a swap of the same version.
+Cause: Only reads were searched for the mark of replication. MinIO leaves it out of a 304 and of the reply to a PUT.
 
-No fix has been made. Meanwhile: Don't replicate a store's bucket both ways.
+Fix: `bucket/replication.py`. Except on Amazon S3, a swap is sent only if that version of `head` was seen unmarked in
+the last second, and otherwise one byte of it is read first. So a replica is not written to. Replication needs
+versioning, so a swap whose reply has a version id is confirmed only after another such read.
 
-Test: `test_replication_that_begins_under_open_databases_loses_no_write`, in `tests/known_issues/`, expected to fail.
+Cost: On servers other than Amazon S3, one more round trip for a swap after a second's quiet, and on a versioned bucket
+one more for every swap. `BUCKETLOG_REPLICATION` turns both off. A 304 is still believed, so a quiet reader at a replica
+is refused only when `head` next changes there.
+
+Test: `tests/bucket/test_s3_new_replication.py`, with two real sites.

@@ -14,7 +14,8 @@ from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
-from bucketlog.bucket.replies import BAD_KEY_CODES, REPLICATED, WRONG_REGION_CODES
+from bucketlog.bucket.replication import REPLICATED
+from bucketlog.bucket.replies import BAD_KEY_CODES, WRONG_REGION_CODES
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.settings import Endpoint, parse_location
 from bucketlog.bucket.traits import KMS, SSE_HEADER, SSE_KINDS, TRAITS, Traits

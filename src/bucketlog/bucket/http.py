@@ -16,7 +16,7 @@ import httptools
 from msgspec import Struct
 
 from bucketlog.bucket.dialer import Dialer
-from bucketlog.bucket.interface import SLOWEST_LINK_BYTES_PER_S, Hint, Traffic, Unknown
+from bucketlog.bucket.interface import SLOWEST_LINK_BYTES_PER_S, WITHHELD, Hint, MaySend, Traffic, Unknown
 
 _SLOW_TRANSFER_S = 1.0
 _SCRATCH_BYTES = 320 << 10  # more than TLS reads at once: what it still holds when the server closes is lost
@@ -271,10 +271,15 @@ class Pool:
         self._answered_at, self._steady_answers, self._in_use = -math.inf, 0, 0
         self._last_bulky = 0.0, -math.inf  # how long that upload took, and when it timed out if it did
 
-    async def request(self, head: bytes, body: bytes, timeout_s: float) -> Reply | Unknown:
+    async def request(
+        self, head: bytes, body: bytes, timeout_s: float, may_send: MaySend | None = None
+    ) -> Reply | Unknown:
         connection = self._take_idle() or await self._dial(timeout_s)
         if isinstance(connection, Unknown):
             return connection
+        if may_send and not may_send():
+            self._keep(connection)
+            return WITHHELD
         self._in_use += 1
         began_at, unseen_s = self._now(), self._unseen_s(len(body))
         try:

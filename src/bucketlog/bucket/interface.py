@@ -5,7 +5,7 @@ Everything else is `Unknown`, which has no body and no truth value, so no caller
 """
 
 import enum
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Final, NoReturn, Protocol
 
 from msgspec import Struct
@@ -13,6 +13,8 @@ from msgspec import Struct
 CREATE: Final = "*"  # in place of an ETag: write only if there is no such object
 WHATEVER: Final = "whatever"  # in place of an ETag: write in any case. Only for an object that proves nothing
 SLOWEST_LINK_BYTES_PER_S: Final = 8 << 10  # for all of a process's transfers together
+
+MaySend = Callable[[], bool]  # asked at the last moment, since keys and a connection can take seconds
 
 
 class Hint(enum.Enum):
@@ -40,6 +42,9 @@ class Unknown(Struct, frozen=True):
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an unknown answer is neither true nor false")
+
+
+WITHHELD: Final = Unknown(Hint.UNSENT, "its lease ran out before it could be sent")
 
 
 class Fetched(Struct, frozen=True):
@@ -114,7 +119,9 @@ class Bucket(Protocol):
     async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
         """Whether the server gives a checksum of the object, besides its ETag, that is these bytes'."""
 
-    async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
+    async def put(
+        self, key: str, body: bytes, *, replaces: str, timeout_s: float, may_send: MaySend | None = None
+    ) -> Stored | Unknown:
         """Write if the object's ETag is `replaces`, or with `CREATE` if there is none."""
 
     async def list(

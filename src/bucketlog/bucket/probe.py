@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
-from bucketlog.bucket.replies import REPLICATED
+from bucketlog.bucket.replication import REPLICATED
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment

@@ -3,7 +3,7 @@
 import re
 from contextlib import suppress
 from datetime import datetime
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING
 from urllib.parse import unquote_plus
 
 from msgspec.structs import replace
@@ -29,9 +29,6 @@ WRONG_REGION_CODES = (
 )
 _HINT_BY_CODE = {"NoSuchKey": Hint.MISSING, "RequestTimeTooSkewed": Hint.FAILED}
 _HINT_BY_CODE |= dict.fromkeys(("NoSuchBucket", "InvalidBucketName", *BAD_KEY_CODES, *WRONG_REGION_CODES), Hint.DENIED)
-
-REPLICATED: Final = "Replicated"  # the code of a refusal
-_JUDGED_KEYS: Final = "head", "probe/"  # every commit needs the first; others keep their mark after replication ends
 
 
 def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | None) -> Fetched | NotModified | Unknown:
@@ -188,17 +185,3 @@ def _document(reply: Reply, root_tag: str) -> "Element | None":
 
 def _not_s3(reply: Reply, why: str) -> Unknown:
     return Unknown(Hint.FAILED, f"HTTP {reply.status} that does not look like S3's: {why}", reply.status)
-
-
-def refuse_replicated(key: str, reply: Reply, vouched: str) -> Unknown | None:
-    """Each site of a replicated bucket judges conditions by its own copy, so two writers could both win."""
-    status = reply.headers.get(b"x-amz-replication-status")
-    if not status or not key.startswith(_JUDGED_KEYS) or vouched == "ended":
-        return None
-    if status == b"REPLICA":
-        finding = "the bucket is a replica of another site's, and may be behind it"
-    elif vouched or reply.headers.get(b"server") == b"AmazonS3":  # where one name is never two buckets
-        return None
-    else:
-        finding = "the bucket is replicated to another site, and writers at the two would overwrite one another"
-    return Unknown(Hint.DENIED, f"{finding}; see Replication in docs/storage.md", reply.status, REPLICATED)

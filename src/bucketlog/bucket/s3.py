@@ -23,12 +23,14 @@ from bucketlog.bucket.interface import (
     Deleted,
     Fetched,
     Hint,
+    MaySend,
     NotModified,
     Page,
     Stored,
     Traffic,
     Unknown,
 )
+from bucketlog.bucket.replication import REPLICATED, ReplicationGuard
 from bucketlog.bucket.settings import (
     Endpoint,
     Settings,
@@ -72,9 +74,7 @@ class S3Bucket:
         self._env = env
         self._environ = dict(os.environ if environ is None else environ)
         endpoint_variable(self._environ)
-        self._replication = self._environ.get("BUCKETLOG_REPLICATION", "")
-        if self._replication not in ("", "one-way", "ended"):
-            raise InvalidInput(f"BUCKETLOG_REPLICATION must be one-way or ended, not {self._replication[:40]!r}.")
+        self._replication = ReplicationGuard(self._environ.get("BUCKETLOG_REPLICATION", ""))
         self._clock = BucketClock()
         self._resolver = Resolver(self.location.bucket, self._environ, env, self._signing_time)
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
@@ -130,8 +130,11 @@ class S3Bucket:
             headers["range"] = f"bytes={start}-{'' if length is None else start + max(length, 1) - 1}"
 
         def read(reply: Reply) -> Fetched | NotModified | Unknown:
-            refusal = replies.refuse_replicated(key, reply, self._replication)
-            return replies.read_get(reply, unless_etag, start, length) if refusal is None else refusal
+            if (refusal := self._replication.refusal_of(key, reply)) is not None:
+                return refusal
+            if isinstance(found := replies.read_get(reply, unless_etag, start, length), Fetched):
+                self._replication.note_read(key, found.etag, reply)
+            return found
 
         return await self._request("GET", key, {}, headers, b"", timeout_s, read)
 
@@ -140,13 +143,26 @@ class S3Bucket:
         said = await self._request("GET", key, {}, asking, b"", timeout_s, lambda reply: reply.headers)
         return not isinstance(said, Unknown) and await self._env.offload(partial(has_checksum_of, body, said))
 
-    async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
+    async def put(
+        self, key: str, body: bytes, *, replaces: str, timeout_s: float, may_send: MaySend | None = None
+    ) -> Stored | Unknown:
         if replaces not in (CREATE, WHATEVER) and not replies.ETAG.fullmatch(replaces):
             return Unknown(Hint.UNSENT, f"{replaces!r} is not an ETag")  # a server might skip such a condition
         traits = await self.traits.get(timeout_s)
         if isinstance(traits, Unknown):
             return traits
-        answer = await self._request("PUT", key, {}, traits.put_headers(replaces), body, timeout_s, replies.read_put)
+        look = None if replaces in (CREATE, WHATEVER) else await self._look_for_mark(key, replaces, timeout_s)
+        if look is not None and (look.code == REPLICATED or not look.status):  # of other refusals, the PUT's says more
+            return replace(look, hint=Hint.UNSENT)
+
+        def read(reply: Reply) -> Stored | Unknown:
+            if isinstance(stored := replies.read_put(reply), Stored):
+                self._replication.note_written(key, stored.etag, reply)
+            return stored
+
+        answer = await self._request("PUT", key, {}, traits.put_headers(replaces), body, timeout_s, read, may_send)
+        if isinstance(answer, Stored) and (look := await self._look_for_mark(key, answer.etag, timeout_s)) is not None:
+            return replace(look, hint=Hint.FAILED)
         # A policy that demands conditions denies every write without one, which must not slow the others.
         if isinstance(answer, Unknown) and answer.code.startswith(("AccessDenied", "KMS.")) and replaces != WHATEVER:
             self.traits.doubt()
@@ -193,6 +209,13 @@ class S3Bucket:
             self._pool.close()
         await self._resolver.close()
 
+    async def _look_for_mark(self, key: str, etag: str, timeout_s: float) -> Unknown | None:
+        """None if the object is known not to be replicated."""
+        if not self._replication.doubts(key, etag, self._env.now()):
+            return None
+        found = await self.get(key, length=1, timeout_s=timeout_s)
+        return found if isinstance(found, Unknown) else None
+
     async def _delete_singly(self, keys: Sequence[str], timeout_s: float) -> Deleted | Unknown:
         for index, key in enumerate(keys):
             answer = await self._request("DELETE", key, {}, {}, b"", timeout_s, replies.read_delete)
@@ -209,6 +232,7 @@ class S3Bucket:
         body: bytes,
         timeout_s: float,
         read: Callable[[Reply], T | Unknown],
+        may_send: MaySend | None = None,
     ) -> T | Unknown:
         if key is not None and not self._is_key(key):
             return Unknown(Hint.UNSENT, f"an object's key must be 1 to {MAX_KEY_BYTES} bytes of UTF-8")
@@ -228,7 +252,7 @@ class S3Bucket:
             return Unknown(Hint.DENIED, str(error), code="BadSettings")
         except UnicodeEncodeError:
             return Unknown(Hint.UNSENT, "a listing's prefix and start must be UTF-8")
-        reply = await pool.request(head, body, timeout_s)
+        reply = await pool.request(head, body, timeout_s, may_send)
         if isinstance(reply, Unknown):
             self._detour = None
             return reply

@@ -4,7 +4,7 @@ from functools import partial
 from typing import NamedTuple
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, NotModified, Stored, Unknown
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, NotModified, Stored, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
 from bucketlog.protocol.head_read import Finding, HeadRead
@@ -69,9 +69,11 @@ class HeadRequests:
             offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self.is_behind(known)
         return None
 
-    async def swap(self, head: Head, replaces: str) -> tuple[Sent, Stored | Unknown]:
+    async def swap(self, head: Head, replaces: str, may_send: MaySend) -> tuple[Sent, Stored | Unknown]:
         sent, put = self._next(), partial(self._client.bucket.put, names.HEAD, head.encode(), replaces=replaces)
-        return sent, await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: put(timeout_s=s))
+        return sent, await self._client.with_short_timeout(
+            HEAD_TIMEOUT_S, lambda s: put(timeout_s=s, may_send=may_send)
+        )
 
     async def get(
         self, etag: str | None, start: int = 0, length: int | None = None

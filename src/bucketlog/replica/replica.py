@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, Stored, Unknown
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.local.disk import unusable
@@ -120,9 +120,11 @@ class Replica:
             self._see(found, news.etag)
             self._note_confirmed(news.sent_at)
 
-    async def swap(self, head: Head, replaces: str, attachments: Mapping[str, bytes]) -> Stored | Unknown:
+    async def swap(
+        self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend
+    ) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
-        sent, reply = await self.requests.swap(head, replaces)
+        sent, reply = await self.requests.swap(head, replaces, may_send)
         if isinstance(reply, Unknown):
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)

@@ -6,7 +6,7 @@ brings the post itself. A ring may be overwritten unheard, so it is only a short
 
 import asyncio
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -95,6 +95,5 @@ class Letter:
         return Ending.FAILED if any(isinstance(r, Unknown) and r.hint is Hint.FAILED for r in rung) else Ending.DONE
 
     async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
-        return await self._client.with_short_timeout(
-            REQUEST_TIMEOUT_S, lambda s: self._client.bucket.put(key, body, replaces=replaces, timeout_s=s)
-        )
+        put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=self._exposure.may_send)
+        return await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: put(timeout_s=s))

@@ -190,6 +190,10 @@ class Exposure:
     def __init__(self, writes: Sequence[Write], through: int | None) -> None:
         """`through` is the last round that could decide them; None for the end of each one's window."""
         self._undoings = [write.note_sent(through or window_of(write.id)[-1]) for write in writes]
+        self._asking = [write for write in writes if write.request]  # a cancellation needs no lease
+
+    def may_send(self) -> bool:
+        return not any(write.lost_lease() for write in self._asking)
 
     def undo(self) -> None:
         """Only when it is certain that no byte was sent."""

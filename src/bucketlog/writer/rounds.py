@@ -72,7 +72,7 @@ class Rounds:
             return Made(Ending.OUTDATED)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
-        reply = await self._replica.swap(new_head, etag, attachments)
+        reply = await self._replica.swap(new_head, etag, attachments, exposure.may_send)
         if guest:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):

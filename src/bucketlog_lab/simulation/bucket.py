@@ -15,10 +15,12 @@ from msgspec.structs import replace
 from bucketlog.bucket.interface import (
     CREATE,
     WHATEVER,
+    WITHHELD,
     Deleted,
     Fetched,
     Hint,
     Listed,
+    MaySend,
     NotModified,
     Page,
     Stored,
@@ -236,7 +238,9 @@ class BucketClient:
         is_same = await self._send("GET", key, timeout_s, lambda _: self._bucket.read(key) == body)
         return is_same is True and self._bucket.has_checksums
 
-    async def put(self, key: str, body: bytes, *, replaces: str, timeout_s: float) -> Stored | Unknown:
+    async def put(
+        self, key: str, body: bytes, *, replaces: str, timeout_s: float, may_send: MaySend | None = None
+    ) -> Stored | Unknown:
         def effect(fault: str) -> Stored | Unknown:
             if self._bucket.may_write is not None and not self._bucket.may_write(self.name, key):
                 return REFUSALS["denied"]
@@ -252,6 +256,8 @@ class BucketClient:
             self._bucket.write(key, bytes(body))
             return Stored(self._bucket.objects[key].etag)
 
+        if may_send and not may_send():
+            return WITHHELD
         return await self._send("PUT", key, timeout_s, effect, size=len(body))
 
     async def list(
