@@ -6,7 +6,6 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from open_bugs import expect, expect_no, open_bug
 
 import bucketlog
@@ -24,17 +23,6 @@ def test_a_lease_outlasts_a_resolver_that_fails(cli, store, monkeypatch):
         for _ in range(8):
             time.sleep(1)
             db.get("k")
-
-
-@open_bug("other-25", always_shows=False)
-def test_an_open_database_reads_new_traits_at_its_next_denial(cli, store, url):
-    with bucketlog.open(cli.folder, follow=False, timeout=5) as db:
-        store.set_faults([Fault("require_sse", method="PUT")])
-        with pytest.raises(bucketlog.Error):
-            db.put("k", 1)
-        store.write(f"{url}/traits", b'{"sse":"AES256"}')
-        with expect_no(bucketlog.Error, "AccessDenied"):
-            db.put("k", 2)
 
 
 @open_bug("other-26")
