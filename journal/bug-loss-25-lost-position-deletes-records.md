@@ -12,10 +12,11 @@ with 0 and deleted the folder's records.
 write, and the older entry was believed.
 
 **Fix:** Sealed tables count as records whatever the state says, unless `store.json` says that a join is under way. That
-covers a converted SQLite state too. And the first position now replaces the file, so damage to it shows as damage, and
-is repaired.
+covers a converted SQLite state too. And the file now begins with the first position, so damage to it shows as damage,
+and is repaired. A first attempt still wrote the empty file and then replaced it, and its one more random draw broke
+three seeded tests that depend on their streams.
 
-**Cost:** One more file is written and synced in a first join.
+**Cost:** None known.
 
 **Test:** `tests/checkout/test_folder_faults.py`,
 `test_records_whose_state_has_gone_back_to_before_its_first_position_are_kept` and

@@ -10,6 +10,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.local.compaction import is_one_runful, run_of
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
+from bucketlog.local.folder import keep_from_git
 from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.table import Table, has_checksum
@@ -36,6 +37,8 @@ class StagedCopy:
             raise _bad_snapshot()
         self.position = snapshot.position
         self._snapshot_round = snapshot.position.round
+        with disk_errors(local.folder):
+            keep_from_git(local.folder)  # `git clean` may have taken all but the folder
         self._part_set, self._run_set = self._files.new_table_set(), self._files.new_table_set()
         self._parts: dict[PartRef, Table] = {}
         self._runs: list[Table] = []
@@ -191,9 +194,7 @@ class StagedCopy:
             if not repair:
                 raise
             return None
-        if held is None:
-            self._files.database.create()
-        elif held.position.store_id != self.position.store_id:
+        if held and held.position.store_id != self.position.store_id:
             raise self._local.diverged(0)
         return held
 

@@ -10,7 +10,6 @@ from msgspec import Struct
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored
 from bucketlog.local.disk import damaged, disk_errors
-from bucketlog.local.folder import keep_from_git
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
@@ -71,8 +70,6 @@ class StateDb:
     def create(self) -> None:
         """Make sure that there is a file, if only to say that the copy has never been restored."""
         if not self.exists():
-            with disk_errors(self._folder):
-                keep_from_git(self._folder)  # `git clean` may have taken all but the folder
             self._file.install([Change(_NEVER_RESTORED)], lambda: not self.exists())
 
     def _contents(self) -> Contents | None:

@@ -48,7 +48,6 @@ async def restore(
     Raises `Missing` when it should be tried again with a newer head.
     """
     offload = client.env.offload
-    await offload(local.files.database.create)  # from now on, files here are known to be an unfinished restore
     stage = await _stage(client, local, head, head.index.snapshots[-1], None, progress, limit_bytes_per_s)
     if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
         if repair:
