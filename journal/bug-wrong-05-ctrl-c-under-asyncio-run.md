@@ -9,8 +9,8 @@ Showed: `write_ids` of the `KeyboardInterrupt` was empty, and the write was save
 Cause: `asyncio.run` raises a new exception in place of the `CancelledError` that had the ids.
 
 Fix: `write_ids` follows that one link. A `KeyboardInterrupt` or `SystemExit` that makes `asyncio.run` end its tasks, or
-that closes a database, is given the ids of the writes that this cuts short. Still open: a bare `run_until_complete`,
-which leaves its tasks pending and cancels nothing.
+that closes a database, is given the ids of the writes that this cuts short. One that ends a bare
+`run_until_complete` names the writes that are still under way on that loop.
 
 Cost: none known.
 

@@ -186,7 +186,7 @@ async def test_whenever_writes_are_abandoned_the_next_stands_and_each_that_is_sa
                 writing.cancel()
             while True:
                 with suppress(Unavailable, OutcomeUnknown):
-                    await a.db.commit(put=dict.fromkeys(keys, "new"))
+                    await a.run(a.db.commit(put=dict.fromkeys(keys, "new")))  # or its lock would outlive a crash
                     break
             held.release()
             world.bucket.heal()
@@ -194,7 +194,7 @@ async def test_whenever_writes_are_abandoned_the_next_stands_and_each_that_is_sa
             assert [(await a.db.get(key)).value for key in keys] == ["new", "new"]
             logs = [[it async for it in a.db.log(key=key, after=0)] for key in keys]
             old = {it.commit for log in logs for it in log if it.changes[0].value == "old"}
-            assert not named or await saved_commits(a.db, named[0]) == old
+            assert not named or await a.run(saved_commits(a.db, named[0])) == old
 
 
 @virtual
@@ -416,6 +416,25 @@ def test_a_signal_that_ends_asyncio_run_names_the_write(url, tmp_path, monkeypat
     [id] = write_ids(ended.value)
     with bucketlog.open(tmp_path) as db:
         assert db.outcome(id).saved
+
+
+def test_a_signal_that_ends_run_until_complete_names_the_write(url, tmp_path, monkeypatch):
+    async def swap_and_signal(*arguments, swap=Replica.swap):
+        await swap(*arguments)
+        loop.call_soon(signal.raise_signal, signal.SIGINT)
+        await asyncio.Future()
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            await db.add("k")
+
+    bucketlog.init(url, tmp_path)
+    monkeypatch.setattr(Replica, "swap", swap_and_signal)
+    with asyncio.Runner() as runner:
+        loop = runner.get_loop()
+        with pytest.raises(KeyboardInterrupt) as ended:
+            loop.run_until_complete(main())
+        assert len(write_ids(ended.value)) == 1
 
 
 @pytest.mark.parametrize("raises", [False, True])

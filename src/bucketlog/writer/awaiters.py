@@ -42,14 +42,18 @@ def ids_dropped_by(error: BaseException) -> list[str]:
     for gathering in _gatherings.copy():  # whoever awaited one wakes before its other callbacks run
         if gathering.done():
             _hand_on(gathering)
-    frames = (frame for frame, _ in walk_tb(error.__traceback__))
-    nodes = (
-        frame.f_locals.get("fut" if frame.f_code.co_name == "wait_for" else "self")
-        for frame in frames
-        if frame.f_globals.get("__package__") == "asyncio"
-    )
+    nodes = passed_through(error)
     return [
         id for node in nodes if isinstance(node, asyncio.Future | asyncio.TaskGroup) for id in _ids_under.get(node, ())
+    ]
+
+
+def passed_through(error: BaseException) -> list[object]:
+    """The groups and loops that it came out of, and the tasks that a `wait_for` on its way was waiting for."""
+    return [
+        frame.f_locals.get("fut" if frame.f_code.co_name == "wait_for" else "self")
+        for frame, _ in walk_tb(error.__traceback__)
+        if frame.f_globals.get("__package__") == "asyncio"
     ]
 
 

@@ -17,7 +17,8 @@ from bucketlog.local.disk import Descriptor, add_flag, entries, remove_flag, try
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
-from bucketlog.writer.awaiters import IDS, ids_dropped_by, tell_cancellers, tell_gatherers
+from bucketlog.writer.awaiters import IDS, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
+from bucketlog.writer.pending import Write
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
 _NO_ID = bytes(ID_BYTES)
@@ -142,6 +143,9 @@ def write_ids(error: BaseException) -> list[str]:
     """
     if isinstance(error, Error):
         return [error.id] if isinstance(error, OutcomeUnknown) else []
+    if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
+        loops = passed_through(error)
+        name_in(error, (it for each in list(_locking) for it in each.writes if it.result.get_loop() in loops))
     ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
     if isinstance(error, BaseExceptionGroup):
         ids += [id for member in error.exceptions for id in write_ids(member)]
@@ -192,7 +196,7 @@ class Doubts:
         add_flag(self._folder, id.hex())
         return os.access(self._folder / id.hex(), os.F_OK)
 
-    def note_end(self, write: WriteState) -> None:
+    def note_end(self, write: Write) -> None:
         if write.stage is Stage.UNKNOWN and not self.add(write.id):
             self.under_way.let_go()  # so that others take its id from there, as if this process had died
         self.under_way.forget(write)
@@ -222,14 +226,14 @@ class _UnderWay:
         self._folder, self._name = folder, str(folder)
         self._file: Descriptor | None = None
         self._file_name = ""
-        self._slots: dict[WriteState, int] = {}
+        self._slots: dict[Write, int] = {}
         self._free: list[int] = []
 
     @property
-    def writes(self) -> list[WriteState]:
+    def writes(self) -> list[Write]:
         return list(self._slots)
 
-    def note(self, write: WriteState, id: bytes) -> None:
+    def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
             self._slots[write] = self._free.pop() if self._free else len(self._slots)
         try:
@@ -237,7 +241,7 @@ class _UnderWay:
         except OSError as error:
             raise DiskError(f"Nothing was written. {unusable(self._folder, error.strerror)}") from error
 
-    def forget(self, write: WriteState) -> None:
+    def forget(self, write: Write) -> None:
         if (slot := self._slots.pop(write, None)) is not None:
             self._free.append(slot)
             if self._file:
