@@ -1,16 +1,18 @@
-# other-01: starved transactions
+# other-01: a transaction starved if it read many busy keys, met large values, or was slow
 
-State: open
+State: partly fixed
 
-Found by: the `core` and `suspects` testers, which are models.
+**Found by** the `core` and `suspects` testers, both models.
 
-Showed: A transaction that is slow, reads many busy keys or meets values over 64 KiB can lose to other writers until its
-timeout.
+**Showed.** With no fault, it lost every run and raised `Conflict`.
 
-Cause: A turn lasts 3 s (`checkout/turns.py`), and the right of way covers one key or range and does not hold back
-attachments (`writer/right_of_way.py`).
+**Cause.** Its right of way covered only the key that had beaten it, and did not see the keys in attachments. A turn
+lasts 3 s, and a right of way 10.
 
-No fix has been made. Meanwhile: Keep it short, or use `add`, `patch` or a lease.
+**Fix.** The right of way covers all that it read, in up to 16 ranges, and attached writes give way too. A slow
+transaction still starves: its turn would have to be renewed while its function runs, which is untried.
 
-Test: `test_a_slow_transaction_gets_through_beside_quick_ones`, `test_a_transaction_gets_through_beside_large_values`,
-`test_a_transaction_on_many_busy_keys_gets_through`, in `tests/known_issues/`, expected to fail.
+**Cost.** Past 16 ranges, writes to keys between those that it read also wait, once, for up to 10 s.
+
+**Test.** `tests/writer/test_starved_transactions.py`. `test_a_slow_transaction_gets_through_beside_quick_ones` is
+expected to fail.

@@ -1,13 +1,16 @@
-# other-07: conflict before the timeout
+# other-07: contended transactions got `Conflict` before their timeout
 
-State: open
+State: fixed
 
-Found by: the `suspects` tester, a model.
+**Found by** the `suspects` tester, a model.
 
-Showed: Among hundreds of transactions on one key, some get `Conflict` at 90% of their timeout.
+**Showed.** Of 400 on one key, 100 were refused, the first after 27.4 s of 30.
 
-Cause: `api/attempts.py` keeps a tenth of the time for leaving the queue.
+**Cause.** A tenth of the time was kept for leaving the queue.
 
-No fix has been made. Meanwhile: Raise `timeout`, or use `add`.
+**Fix.** They use all of it. One key still takes only so many: in a rerun on a busy machine, 350 of the 400 were saved
+in time.
 
-Test: `test_contended_transactions_are_refused_only_at_their_timeout`, in `tests/known_issues/`, expected to fail.
+**Cost.** A refusal comes one commit after the timeout: 31.3 s at the latest in that run.
+
+**Test.** `test_contended_transactions_are_refused_only_at_their_timeout`.

@@ -143,6 +143,23 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written():
         watching.cancel()
 
 
+@pytest.mark.parametrize("state", ["damaged", "has seen format 2"])
+@virtual
+async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(state, monkeypatch):
+    async with released() as (world, _):
+        node = await world.start("checkout", follow=False)
+        await node.db.sync()
+        await node.db.close()
+        if state == "damaged":
+            (node.machine.path / ".bucketlog/state/log").write_bytes(b"")
+        else:
+            monkeypatch.setattr("bucketlog.checkout.checkout.require_format", lambda *_: None)
+        before = world.bucket.read("head")
+        with pytest.raises(NeedsUpgrade):
+            await (await world.start("checkout", follow=False)).db.put("k", 1)
+        assert world.bucket.read("head") == before
+
+
 @virtual
 async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
     async with released() as (world, expected):

@@ -1,6 +1,8 @@
 """A record that was deleted, then snapshotted and collected, is nowhere: not in the bucket, a checkout or the cache."""
 
 import asyncio
+import gc
+import io
 import os
 import re
 import subprocess
@@ -18,6 +20,7 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_record
 import bucketlog
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadHeader
+from bucketlog.tasks import stop
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -312,3 +315,26 @@ with bucketlog.open(follow=False) as db:
 """
     subprocess.run([sys.executable, "-c", program], cwd=tmp_path / "b", check=True)
     assert files_with_secret(tmp_path / "b") == []
+
+
+@pytest.mark.parametrize("importer", ["a", "b"])
+@virtual
+async def test_what_an_interrupted_import_left_is_erased_too(importer):
+    with World(tuning=replace(ON_REQUEST, import_commit_bytes=0, import_commit_share=0, import_chunk_lines=2)) as world:
+        nodes = {name: await world.start(name) for name in "ab"}
+        a, node = nodes["a"], nodes[importer]
+        await a.db.put("i/token", SECRET)
+        upload = world.bucket.inject("hold", "PUT", "lineages/", when=lambda key: "/parts/" in key)
+        lines = b"".join(b'{"key": "i/%d", "value": 1}\n' % n for n in range(10))
+        importing = node.spawn(node.db.import_file(io.BytesIO(lines)))
+        await upload.reached()
+        await stop(importing)
+        del importing  # its traceback holds a view
+        gc.collect()
+        world.bucket.heal()
+        assert files_with_secret(node.machine.path / ".bucketlog/imports")
+        await a.db.delete("i/token")
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        await asyncio.sleep(60)
+        assert files_with_secret(world.folder) == []

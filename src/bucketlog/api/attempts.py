@@ -26,7 +26,7 @@ class TransactionRuns:
         self._checkout = checkout
         self._save = save
         self._message = message
-        self._left_s = checkout.env.patience(0.9 * checkout.timeout_s)  # leaving the queue takes a commit too
+        self._left_s = checkout.env.patience(checkout.timeout_s)
         self._conflicts = 0
         self._turn: Turn | None = None
 
@@ -78,10 +78,12 @@ class TransactionRuns:
                 return None
             if turn is None:
                 await self._queue_for(conflict.key.encode())
-            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING:  # beaten in its own turn
+            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and (
+                request.expect or request.ranges
+            ):  # beaten in its own turn
                 seconds = 2 * run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
                 with self._queueing():
-                    await turn.claim_right_of_way(request, conflict.key.encode(), seconds)
+                    await turn.claim_right_of_way(request, seconds)
         return None
 
     async def _queue_for(self, key: bytes) -> None:

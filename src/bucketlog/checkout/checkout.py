@@ -17,6 +17,7 @@ from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotR
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.disk import unusable
+from bucketlog.local.state import CopyStatus
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
@@ -344,9 +345,11 @@ class Checkout:
     async def require_home(self) -> None:
         """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
         await self._replica.residence.require(self.head)
+        seen: HeadHeader | CopyStatus | None = None
         with self.noting_damage():
-            if (seen := self._replica.known.header or self.status()) and seen.origins is None:
-                require_format(self.bucket, await self.head())
+            seen = self._replica.known.header or self.status()
+        if seen is None or seen.origins is None:
+            require_format(self.bucket, await self.head())
 
     async def commit(
         self,

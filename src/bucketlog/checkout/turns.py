@@ -6,6 +6,7 @@ Tickets are records, served in the order of their versions. They are only advice
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 from xxhash import xxh3_64_digest
@@ -14,7 +15,7 @@ from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Error, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
+from bucketlog.protocol.records import SYSTEM, Writes, prefix_end, shared_prefix
 from bucketlog.tasks import Flag
 from bucketlog.writer.doubts import as_errand
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
@@ -22,6 +23,7 @@ from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 TICKETS = SYSTEM + b"turns/"
 _LONGEST_TURN_S = 3.0  # then whoever is next removes the tickets ahead, since their holders may be dead
 _POLL_S = 0.04
+_MOST_CLAIMS = 16
 
 _waiting: dict[tuple[Checkout, bytes], "Turn"] = {}  # by ticket, until it is at the front or has given up
 
@@ -35,6 +37,15 @@ def contended_key(view: LocalView, request: Request) -> bytes | None:
     queues = {ticket[: len(_queue_of(b""))] for ticket, _, _ in view.scan(TICKETS, prefix_end(TICKETS))}
     keys = [key for key, _ in request.expect] + [check.start for check in request.ranges] if queues else []
     return next((key for key in keys if _queue_of(key) in queues), None)
+
+
+def _ranges_read_by(request: Request) -> list[tuple[bytes, bytes]]:
+    """Every round is checked against each, so past a few, the most alike neighbours are joined."""
+    read = [(key, key + b"\0") for key, _ in request.expect] + [(check.start, check.end) for check in request.ranges]
+    read = sorted(dict(sorted(read)).items())
+    gaps = sorted(range(1, len(read)), key=lambda at: len(shared_prefix(read[at - 1][0], read[at][0])))
+    cuts = [0, *sorted(gaps[: _MOST_CLAIMS - 1]), len(read)]
+    return [(read[first][0], max(end for _, end in read[first:last])) for first, last in pairwise(cuts)]
 
 
 class Turn:
@@ -94,12 +105,12 @@ class Turn:
                     await checkout.sync()
         return False
 
-    async def claim_right_of_way(self, request: Request, key: bytes, seconds: float) -> None:
-        """Plain writes take no turn, so have them held back from the key, or the range that starts there."""
-        end = max((check.end for check in request.ranges if check.start == key), default=key + b"\0")
-        claim = Claimed(key, end, self._checkout.client.fine_time() + min(seconds, LONGEST_CLAIM_S))
-        self._records[claim.key] = None
-        await self.send(Request(Writes([claim.key], [msgspec.json.encode(claim)])))
+    async def claim_right_of_way(self, request: Request, seconds: float) -> None:
+        """Plain writes take no turn, so have them held back from all that the request rests on."""
+        until = self._checkout.client.fine_time() + min(seconds, LONGEST_CLAIM_S)
+        claims = {claim.key: claim for claim in (Claimed(*keys, until) for keys in _ranges_read_by(request))}
+        self._records |= dict.fromkeys(claims)
+        await self.send(Request(Writes(list(claims), list(map(msgspec.json.encode, claims.values())))))
 
     def ended_by(self, request: Request) -> Request:
         request.writes.keys += self._records

@@ -24,6 +24,7 @@ from bucketlog.environment import Environment
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
+from bucketlog.local.imports import sweep_workspaces
 from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
 from bucketlog.local.shared_runs import SharedRuns
@@ -143,6 +144,7 @@ class Compactor:
         if (state := files.state()).folded_round < history_round or not files.sweep():
             return
         remove_tree(files.folder / DOWNLOADS)
+        sweep_workspaces(files.folder, files.env, older_than_s=0)
         for pool in machine_cache(files.env, files.folder), files.shared.pool:
             if pool:
                 pool.trim(0)

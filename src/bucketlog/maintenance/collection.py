@@ -21,6 +21,7 @@ from bucketlog.history import setting
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import plan_floor, time_to_age_by
@@ -35,7 +36,6 @@ from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import oldest_attachment
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
-from bucketlog.transfer.workspace import sweep_workspaces
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0

@@ -12,6 +12,7 @@ from typing import Final, TypeVar
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
+from bucketlog.local.imports import sweep_workspaces
 from bucketlog.local.merge import concatenate, merge
 from bucketlog.local.table import Table
 from bucketlog.local.workers import Stopped, worker_count
@@ -27,7 +28,7 @@ from bucketlog.transfer.landing import Landing
 from bucketlog.transfer.options import Options
 from bucketlog.transfer.sorting import Merge, Repeats, Run, Sort, do_jobs, largest_value, refs_of, tables_of, tallies
 from bucketlog.transfer.source import Chunk, File, Source, opened
-from bucketlog.transfer.workspace import Workspace, name_of, sweep_workspaces
+from bucketlog.transfer.workspace import Workspace, name_of
 
 T = TypeVar("T")
 

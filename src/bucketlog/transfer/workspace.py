@@ -7,7 +7,7 @@ and input from a pipe resumes too. Nothing here is synced to disk: what fails it
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import TypeVar
 
 from msgspec import Struct
 from xxhash import xxh3_128_hexdigest
@@ -15,15 +15,13 @@ from xxhash import xxh3_128_hexdigest
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.local.disk import Descriptor, disk_errors, entries, remove_tree, replace_file, try_lock
+from bucketlog.local.imports import IMPORTS
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
 
 T = TypeVar("T", bound=Struct)
-
-IMPORTS: Final = "imports"
-_KEPT_S: Final = 24 * 3600
 
 
 def name_of(input: bytes) -> str:
@@ -88,13 +86,3 @@ class Workspace:
 
     def _note_path(self, name: str) -> Path:
         return self.table_set.path / f"{name}.note"
-
-
-def sweep_workspaces(folder: Path, env: Environment, older_than_s: float = _KEPT_S) -> None:
-    """Delete what interrupted imports have left."""
-    for path in entries(folder / IMPORTS):
-        with suppress(OSError):
-            is_old = not older_than_s or env.wall_time() - path.stat().st_mtime >= older_than_s
-            if is_old and (lock := try_lock(path)):
-                remove_tree(path)
-                lock.close()

@@ -4,7 +4,7 @@ A claim is a record that names a range of keys and a time, and its transaction's
 a round leaves out the writes to that range until then. Each write gives way only once, so none starves in its turn.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
 
@@ -28,8 +28,8 @@ class Claimed(msgspec.Struct, frozen=True, array_like=True):
     def key(self) -> bytes:
         return _CLAIMS + xxh3_64_digest(self.start).hex().encode()
 
-    def stands_before(self, request: Request) -> bool:
-        keys = [*request.writes.keys, *(key for key, _ in chain(request.adds, request.patches))]
+    def stands_before(self, request: Request, attached: Sequence[bytes]) -> bool:
+        keys = [*request.writes.keys, *attached, *(key for key, _ in chain(request.adds, request.patches))]
         is_claimant = any(key.startswith(_CLAIMS) for key in keys)  # or two of them could wait for each other
         return not is_claimant and any(self.start <= key < self.end for key in keys)
 
@@ -44,13 +44,20 @@ class RightOfWay:
     def __init__(self) -> None:
         self._gave_way_to: dict[bytes, Claimed] = {}  # by proposal
 
-    def passing(self, proposals: Sequence[Proposal], state: State, now: float) -> Sequence[Proposal]:
+    def passing(
+        self,
+        proposals: Sequence[Proposal],
+        state: State,
+        now: float,
+        attached_keys: Callable[[Proposal], Sequence[bytes]] = lambda _: (),
+    ) -> Sequence[Proposal]:
         if not (claims := [claim for claim in _claims_in(state) if 0 < claim.until - now < 2 * LONGEST_CLAIM_S]):
             self._gave_way_to.clear()
             return proposals
         before, self._gave_way_to = self._gave_way_to, {}
         for proposal in proposals:
-            ahead = (claim for claim in claims if proposal.request and claim.stands_before(proposal.request))
+            request, attached = proposal.request, attached_keys(proposal)
+            ahead = (claim for claim in claims if request and claim.stands_before(request, attached))
             if claim := before.get(proposal.id) or next(ahead, None):
                 self._gave_way_to[proposal.id] = claim
         return [proposal for proposal in proposals if self._gave_way_to.get(proposal.id) not in claims]

@@ -60,9 +60,14 @@ class RoundBuilder:
             proposals = sorted(proposals, key=lambda proposal: -waited.get(proposal.writer, 0))
         agenda, self._offered = Agenda(), proposals
         inline_bytes = attached_bytes = 0
-        for proposal in self._right_of_way.passing(
-            proposals[:_MOST_PROPOSALS], self._local.view(), self._client.fine_time()
-        ):
+
+        def attached_keys(proposal: Proposal) -> Sequence[bytes]:
+            key = proposal.request.attachment if proposal.request else ""
+            prepared = self.preparations.prepared(proposal.id, key) if key and names.named_from(key, floor) else None
+            return prepared.writes.keys if prepared else ()
+
+        view, now = self._local.view(), self._client.fine_time()
+        for proposal in self._right_of_way.passing(proposals[:_MOST_PROPOSALS], view, now, attached_keys):
             if request := proposal.request:
                 if request.attachment and names.named_from(request.attachment, floor):
                     prepared = self.preparations.prepared(proposal.id, request.attachment)

@@ -12,6 +12,7 @@ from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
+from bucketlog.replica.residence import require_format
 from bucketlog.tasks import Flag
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
@@ -30,7 +31,7 @@ class Rounds:
     """This process's tries at replacing `head`."""
 
     def __init__(self, client: BucketClient, local: LocalCopy, log: Log, pending: PendingWrites, work: Flag) -> None:
-        self._env = client.env
+        self._client, self._env = client, client.env
         self._local = local
         self._log, self._replica = log, log.replica
         self._pending = pending
@@ -42,6 +43,7 @@ class Rounds:
     async def prepare(self, head: Head, may_be_last: bool) -> None:
         """All that may have to be waited for. A process that is about to end first sees to the sealing."""
         await self._replica.residence.examine(head.index)
+        require_format(self._client.bucket, head)  # a round would upgrade the store
         tuning, sealer = self._env.tuning, self.builder.sealer
         is_crowded = head.combining.crowd >= tuning.upkeep_crowd
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))

@@ -1,0 +1,69 @@
+"""With a healthy bucket, a transaction gets through, or is refused only at its timeout."""
+
+import asyncio
+from itertools import count
+
+import pytest
+
+from bucketlog import Conflict
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        world.bucket.profile = "s3"
+        yield world
+
+
+def repeat(node, write, gap_s=0):
+    async def repeating():
+        for n in count():
+            await write(node.db, n)
+            await asyncio.sleep(gap_s)
+
+    return node.spawn(repeating())
+
+
+def increment(tx):
+    tx.add("n", 1)
+
+
+def summing_up(keys, seconds):
+    async def sum_up(tx):
+        versions = [tx.get(key).version for key in keys]
+        await asyncio.sleep(seconds)
+        tx.put("summary", sum(versions))
+
+    return sum_up
+
+
+@virtual
+async def test_a_transaction_gets_through_beside_large_values(world):
+    a = await world.start("a")
+    repeat(await world.start("b"), lambda db, _: db.put("state", "x" * 70_000), 0.3)
+    for _ in range(3):
+        assert (await a.run(a.db.transact(summing_up(["state"], 1)))).commit
+
+
+@virtual
+async def test_a_transaction_on_many_busy_keys_gets_through(world):
+    a, keys = await world.start("a"), [f"visits/{n}" for n in range(100)]
+    for name in "bcd":
+        repeat(await world.start(name), lambda db, _: db.add(world.bucket.random.choice(keys)))
+    for _ in range(3):
+        assert (await a.run(a.db.transact(summing_up(keys, 0.5)))).commit
+
+
+@virtual
+async def test_contended_transactions_are_refused_only_at_their_timeout(world):
+    async def call(db):
+        began_at = true_time()
+        try:
+            await db.transact(increment)
+        except Conflict:
+            assert true_time() - began_at >= 30
+
+    nodes = [await world.start(f"c{n}") for n in range(8)]
+    await asyncio.gather(*(node.spawn(call(node.db)) for node in nodes for _ in range(50)))
