@@ -1,13 +1,15 @@
-# hang-27: until idle after a rewind
+# hang-27: `work --until-idle` waits for a delayed job that a rewind has cancelled
 
-State: open
+State: fixed
 
-Found by: the `earlier`, `jobs` and `operator` testers, which are models.
+Found by: the tester `earlier`, a model.
 
-Showed: `work --until-idle` waits for a delayed job with a `limit` that a rewind has cancelled.
+Showed: With no job pending, the runner did not exit. The job had a `limit`.
 
-Cause: A rewind cancels the job but leaves its hold, which `jobs/hold_board.py` counts as pending.
+Cause: A rewind cancels the job but leaves its delay's hold, which the runner counted as work.
 
-No fix has been made. Meanwhile: Cancel such jobs before a rewind.
+Fix: A delay counts only while its job is pending.
 
-Test: `test_until_idle_does_not_wait_for_a_job_that_a_rewind_cancelled`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_until_idle_does_not_wait_for_a_job_that_a_rewind_cancelled` in `tests/jobs/test_job_starts.py`.

@@ -1,14 +1,15 @@
-# job-21: retry since
+# job-21: `job retry --since` misses a job that a long dependency has just cancelled
 
-State: open
+State: fixed
 
-Found by: the `earlier` tester, a model.
+Found by: the tester `earlier`, a model.
 
-Showed: `job retry --since` misses a job that a long dependency's failure has just cancelled.
+Showed: The dependency was retried, and the deploy that its failure had cancelled was not.
 
-Cause: The filter in `jobs/manage.py` goes by a job's submission and its attempts, and this job has had none.
+Cause: The filter went by a job's submission and its attempts, and this job had none.
 
-No fix has been made. Meanwhile: Retry it by its id.
+Fix: A job that was cancelled before it started has ended when its keeping began.
 
-Test: `test_retry_since_takes_a_job_that_a_long_dependency_has_just_cancelled`, in `tests/known_issues/`, expected to
-fail.
+Cost: None known.
+
+Test: `test_retry_since_takes_a_job_that_a_long_dependency_has_just_cancelled` in `tests/jobs/test_job_starts.py`.

@@ -1,13 +1,15 @@
-# job-23: order under a limit
+# job-23: under a `limit`, a job from a checkout that is behind overtakes an earlier one
 
-State: open
+State: fixed
 
-Found by: the `jobs` tester, a model.
+Found by: the tester `jobs`, a model.
 
-Showed: Under a `limit`, a job from a checkout that is behind can run before one that was submitted earlier.
+Showed: Releases that were submitted as v1, v2 and v3 ran with v3 before v2.
 
-Cause: `jobs/holds.py` orders turns by the last commit that the submitter had read, and not by the commit that submits.
+Cause: A place in line goes by the last commit that the submitter had read.
 
-No fix has been made. Meanwhile: Use `after` where order matters.
+Fix: A job whose name has a limit is planned on a current view.
 
-Test: `test_turns_under_a_limit_follow_the_order_of_submission`, in `tests/known_issues/`, expected to fail.
+Cost: Such a submission makes one more read of `head`.
+
+Test: `test_turns_under_a_limit_follow_the_order_of_submission` in `tests/jobs/test_job_starts.py`.

@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -61,6 +62,17 @@ def test_a_failed_command_keeps_the_end_of_its_output_and_no_result(db):
 def test_a_bad_result_file_fails_the_job_with_its_cause(db, script, message):
     job = run_script(db, script)
     assert job.state == "failed" and message in job.attempts[0].error
+
+
+def test_a_command_ends_with_its_output_although_no_thread_can_be_started_for_that(db, monkeypatch):
+    def start(thread, start=threading.Thread.start):
+        if thread.name in ("bucketlog job", "bucketlog echo"):
+            raise RuntimeError("can't start new thread")
+        start(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start)
+    job = run_script(db, "seq 50000")
+    assert job.state == "done" and job.attempts[0].output.endswith("\n50000\n")
 
 
 def test_a_missing_program_leaves_the_job_to_others(db):

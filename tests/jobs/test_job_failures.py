@@ -198,11 +198,12 @@ async def test_jobs_go_on_while_their_runner_cannot_open_a_file(world, starts, m
 
     db = await director(world)
     await db.jobs.submit("job", "one", {"seconds": 30})
-    holder = await start_runner(world, "holder", starts.definition(), until_idle=True)
+    holder = await start_runner(world, "holder", starts.definition())
     await until(lambda: starts)
     with monkeypatch.context() as patch:
         patch.setattr(Board, "catch_up", short_of_files)
-        await asyncio.sleep(20)
+        holder.control.drain()
+        await until(holder.working.done)
     assert (await holder.working).done == len(starts) == 1
 
 

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import outcomes, start_runner
+from job_world import apply_and_start, outcomes, start_runner, until
 
 from bucketlog import JobDefinition
 from bucketlog.api.database import checkout_of
@@ -73,3 +73,50 @@ async def test_a_delay_counts_from_the_call_although_the_submitters_date_was_rou
     await db.jobs.submit("job", "one", delay=3)
     await db.jobs.wait("one")
     assert 3 <= starts[-1][2] - called_at < 7
+
+
+@virtual
+async def test_turns_under_a_limit_follow_the_order_of_submission(world, starts):
+    await apply_and_start(world, "runner", starts.definition(limit=1))
+    current, behind = await world.start("current"), await world.start("behind", follow=False)
+    await current.db.jobs.submit("job", id="v1", args={"seconds": 30})
+    await until(lambda: starts)
+    await behind.db.sync()
+    await behind.db.close()
+    await current.db.put("release", "v2")
+    await current.db.jobs.submit("job", id="v2")
+    await asyncio.sleep(5)
+    behind = await world.start("behind", follow=False)
+    await behind.db.commit(put={"release": "v3"}, submit=[{"name": "job", "id": "v3"}])
+    await until(lambda: len(starts) == 3)
+    assert starts.ids == ["v1", "v2", "v3"]
+
+
+@virtual
+async def test_retry_since_takes_a_job_that_a_long_dependency_has_just_cancelled(world, starts):
+    async def test(job):
+        await asyncio.sleep(120)
+        return {"fail": "not yet mended"} if job.attempt == 1 else None
+
+    db = (await world.start("director")).db
+    await db.commit(submit=[{"name": "test", "id": "test"}, {"name": "job", "id": "deploy", "after": ["test"]}])
+    await start_runner(world, "runner", {"test": test} | starts.definition())
+    assert (await db.jobs.wait("deploy")).state == "cancelled"
+    await asyncio.sleep(30)
+    assert await db.jobs.retry_many(since=world.bucket.time() - 20) == []
+    assert [job.id for job in await db.jobs.retry_many(since=world.bucket.time() - 60)] == ["test", "deploy"]
+
+
+@pytest.mark.parametrize("is_already_working", [False, True])
+@virtual
+async def test_until_idle_does_not_wait_for_a_job_that_a_rewind_cancelled(world, starts, is_already_working):
+    db = (await world.start("director")).db
+    await db.apply(jobs := starts.definition(limit=1))
+    good = (await db.sync()).commit
+    await db.commit(put={"order": 1}, submit=[{"name": "job", "id": "later", "delay": 86_400}])
+    runner = await start_runner(world, "runner", jobs, until_idle=True) if is_already_working else None
+    await asyncio.sleep(10)
+    await db.rewind(good)
+    runner = runner or await start_runner(world, "runner", jobs, until_idle=True)
+    await until(runner.working.done)
+    assert ((await db.jobs.show("later")).state, starts) == ("cancelled", [])

@@ -19,7 +19,7 @@ class HoldBoard:
         self.ties: dict[bytes, set[bytes]] = {}  # by the key of the job that they wait for
         self.ended: dict[bytes, float] = {}  # jobs that have ended and still have ties, and since when
         self.open_gates: dict[str, float] = {}  # with room and a line, and since when
-        self.delays: dict[bytes, keys.Lane | None] = {}  # None if its job is gone
+        self.delays: dict[bytes, keys.Lane | None] = {}  # None if its job is gone, or a rewind has cancelled it
         self.next_due_at = math.inf  # of those
         self.watch = DelayWatch()  # over those, and the delays of jobs that wait for a runner
         self.orders: dict[bytes, Entry] = {}  # pauses, drains and the roll call
@@ -82,7 +82,7 @@ class HoldBoard:
                 self._permits.pop(gate, None)
         if self.next_due_at == -math.inf:
             for key in [key for key, lane in self.delays.items() if lane is None]:
-                if entry := ledger.load(read(), keys.waiting_id(key)):
+                if (entry := ledger.load(read(), keys.waiting_id(key))) and entry.stored.state == "pending":
                     self.delays[key] = entry.stored.lane
                     if entry.stored.due_at == (due_at := keys.due_at_of(key)):
                         self.watch.note(key, Delay(entry.stored.delay_began_at, due_at, now))

@@ -17,7 +17,7 @@ from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
 from bucketlog.jobs.listing import entries, read_whole_ledger, require_state
-from bucketlog.jobs.model import Job
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job
 from bucketlog.jobs.states import Move
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.proposals import Request
@@ -80,15 +80,18 @@ def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float) -
 
 
 class Selection(Struct, frozen=True):
-    """The jobs that match all that is given. `since` is for a job's submission, or an attempt's start or end."""
+    """The jobs that match all that is given. `since` is for a job's submission, start or end."""
 
     state: str | None
     name: str | None
     since: float
     id_prefix: str = ""
 
-    def holds(self, job: Job, change: JobEdit) -> bool:
+    def holds(self, entry: JobEntry, change: JobEdit, now: float) -> bool:
+        job = entry.show(now)
         times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
+        if job.state == "cancelled" and not job.attempts and entry.stored.keep_until:  # it ended with no attempt
+            times.append(entry.stored.keep_until - DEFAULT_KEEP_DAYS * ledger.DAY_S)
         if max(times) < self.since or self.name not in (None, job.name):
             return False
         if self.state:
@@ -109,7 +112,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
 
     def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
         with suppress(Conflict):
-            if selection.holds(entry.show(now), change) and (request := change(edit, entry, now)):
+            if selection.holds(entry, change, now) and (request := change(edit, entry, now)):
                 batch.append(entry.id)
                 return replace(request, message=f"{change.__name__} jobs")
         return None
@@ -148,7 +151,7 @@ def _in_order(view: LocalView, change: JobEdit, selection: Selection, now: float
     def turn(entry: JobEntry) -> tuple[bool, int, float, float]:
         return not entry.claim, -(entry.stored.priority or 0), places.get(entry.id, math.inf), entry.stored.submitted_at
 
-    chosen = (entry for entry in entries(view, selection.id_prefix) if selection.holds(entry.show(now), change))
+    chosen = (entry for entry in entries(view, selection.id_prefix) if selection.holds(entry, change, now))
     jobs = {entry.id: entry for entry in sorted(chosen, key=turn)}
     order: TopologicalSorter[str] = TopologicalSorter(dict.fromkeys(jobs, ()))
     for id, entry in jobs.items():

@@ -12,6 +12,7 @@ from itertools import chain
 from typing import Final
 
 from bucketlog.environment import write_all
+from bucketlog.jobs.model import WorkControl
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 
@@ -41,7 +42,10 @@ class Echo:
             if data:
                 if not self._unwritten:
                     self._moved_at = time.monotonic()
-                    threading.Thread(target=self._write_all, name="bucketlog echo", daemon=True).start()
+                    try:
+                        threading.Thread(target=self._write_all, name="bucketlog echo", daemon=True).start()
+                    except RuntimeError:  # no thread is to be had just now
+                        return self._taken
                 self._unwritten.append(data)
                 self._taken += len(data)
             return self._taken
@@ -51,9 +55,10 @@ class Echo:
         with self._changed:
             return self._changed.wait_for(partial(self._has_reached, position), timeout_s)
 
-    async def flush(self) -> None:
-        """For as long as someone reads."""
-        while not self.wait_for(self._taken, 0):
+    async def flush(self, control: WorkControl) -> None:
+        """For as long as someone reads, unless the runner is told to stop."""
+        position = self._taken
+        while not (self.wait_for(position, 0) or control.is_stopping):
             await asyncio.sleep(_LOOK_S)
 
     def _has_reached(self, position: int) -> bool:
@@ -98,10 +103,14 @@ class Relay:
 
     def _on_readable(self) -> None:
         self._loop.remove_reader(self._reading)
-        if first := self._read():
-            in_thread(partial(self._carry, first)).add_done_callback(self._end)
-        else:
+        if not (first := self._read()):
             self._end()
+            return
+        try:
+            in_thread(partial(self._carry, first)).add_done_callback(self._end)
+        except RuntimeError:  # no thread is to be had just now
+            self._echo.write(self._transcript.write(first))
+            self._loop.add_reader(self._reading, self._on_readable)
 
     def _read(self) -> bytes:
         return os.read(self._reading, _CHUNK_BYTES)

@@ -109,7 +109,7 @@ async def work(
     finally:
         await stop(running, sweeping, deleting)
         executor.close()
-    await executor.echo.flush()
+    await executor.echo.flush(control)
     return await reporter.finish()
 
 
@@ -183,7 +183,7 @@ class Runner:
             return self._step(until_idle)
         except (OSError, DiskError) as error:
             self._start(_WARNING, self._back_off, error)
-            return math.inf
+            return None if self._has_left() else math.inf
 
     def _step(self, until_idle: bool) -> float | None:
         """Start whatever is due. Returns when to look again, or None to end."""
@@ -200,9 +200,9 @@ class Runner:
         with self._checkout.noting_damage():
             timing = self._catch_up()
             self._heed_orders()
+        if self._has_left():
+            return None
         if self._is_leaving:
-            if self._tasks.keys().isdisjoint(self._slots):
-                return None
             if timing and any(slot in self._board.slots for slot in self._slots):  # jobs must not wait for those
                 self._start(_LEAVING, self._leave_line)
             return math.inf
@@ -257,6 +257,9 @@ class Runner:
     @property
     def _is_leaving(self) -> bool:
         return self._control.is_draining or self._claims_left <= 0
+
+    def _has_left(self) -> bool:
+        return self._is_leaving and self._tasks.keys().isdisjoint(self._slots)
 
     def _is_idle(self) -> bool:
         """A job of its queues that runs elsewhere may come back, or release others."""

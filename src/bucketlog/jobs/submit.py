@@ -13,7 +13,7 @@ from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.holds import HoldsEdit, is_contention
+from bucketlog.jobs.holds import HoldsEdit, is_contention, limit_of
 from bucketlog.jobs.ledger import JobRecord
 from bucketlog.jobs.model import (
     MAX_ARGS_BYTES,
@@ -104,11 +104,12 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
 
 
 async def view_for(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> LocalView:
-    """Only a current view can say that a dependency is unknown, or that an id is still taken."""
+    """Only a current view can say that a dependency is unknown, that an id is still taken, or who is in line."""
 
     def unless_in_doubt(view: LocalView) -> LocalView | None:
-        is_in_doubt = max_staleness_s != 0 and any(job.after or view.get(keys.job_key(id)) for id, job in jobs.items())
-        return None if is_in_doubt else view
+        limits = (limit_of(view, name) for name in {job.name for job in jobs.values()})
+        doubts = (job.after or view.get(keys.job_key(id)) for id, job in jobs.items())
+        return None if max_staleness_s != 0 and (any(limits) or any(doubts)) else view
 
     return await checkout.read(unless_in_doubt, max_staleness_s) or await checkout.read(lambda view: view, 0)
 
