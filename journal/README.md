@@ -83,39 +83,139 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 
 | Id | Bug | State |
 |---|---|---|
+| [loss-01](bug-loss-01-cancel-then-write.md) | a cancelled write lands on top of the write that follows the cancel | fixed |
+| [loss-02](bug-loss-02-signal-handlers-write.md) | an interrupted write lands on top of its signal handler's write | fixed |
+| [loss-05](bug-loss-05-doubt-on-a-full-disk.md) | a write abandoned on a full disk lands on top of the next | fixed |
+| [loss-11](bug-loss-11-recover-garbled-reads.md) | after garbled reads of a sound segment, `recover` keeps 4 of 32 commits | fixed |
+| [loss-12](bug-loss-12-rehearsal-recover.md) | after a rehearsal, `recover` drops the healthy store's later writes | fixed |
+| [loss-13](bug-loss-13-rehearsal-replaces-backup.md) | the usual `backup`, run in a rehearsal, replaces the real one | fixed |
+| [loss-14](bug-loss-14-servers-named-by-profile.md) | a store and its copy both took writes, behind profiles of one name | fixed |
+| [loss-15](bug-loss-15-default-profile-beats-named.md) | `backup --profile` went to the store's own server | fixed |
+| [loss-16](bug-loss-16-recover-at-a-backup.md) | `recover` in a checkout of a backup makes a second live store | fixed |
+| [loss-17](bug-loss-17-mirror-at-old-server.md) | after a move, a mirror at the old server takes writes | fixed |
+| [loss-18](bug-loss-18-recover-after-interrupted-move.md) | after an interrupted move, `recover --to` lacks a saved write | fixed |
+| [loss-19](bug-loss-19-backup-after-recover.md) | a routine backup after `recover --to` drops the only copy of the history | fixed |
+| [loss-20](bug-loss-20-recover-passes-resets.md) | `recover` in an old checkout keeps 1 of 10,004 intact records | fixed |
+| [loss-21](bug-loss-21-recover-behind-the-backup.md) | from a checkout behind the backup, `recover --to` keeps 30 of 56 commits | fixed |
+| [loss-22](bug-loss-22-recover-to-a-closed-place.md) | `recover --to` a place that the store has left makes a second live store | fixed |
+| [loss-23](bug-loss-23-recovery-finished-elsewhere.md) | a recovery that another checkout finishes keeps 0 of 10 commits | fixed |
+| [loss-24](bug-loss-24-recover-discards-saved-writes.md) | `recover --yes` drops writes that a rolled-back bucket confirmed | fixed |
+| [loss-25](bug-loss-25-lost-position-deletes-records.md) | a copy whose state is damaged passes for an empty folder | fixed |
+| [loss-28](bug-loss-28-exit-taken-for-timeout.md) | a job that exited 0 in time is recorded as timed out, and runs again | fixed |
+| [loss-29](bug-loss-29-empty-result.md) | a job with a result file of 0 bytes is done with nothing saved | fixed |
+| [loss-30](bug-loss-30-result-swept-away.md) | a job whose result was cleaned out of the temporary folder is done with nothing saved | fixed |
+| [loss-31](bug-loss-31-job-writes-to-other-store.md) | a job of `-C staging work` writes to the store that `BUCKETLOG_DIR` names | fixed |
+| [loss-32](bug-loss-32-import-again-on-its-stream.md) | a second import of a rewound stream lacked records | fixed |
+| [loss-33](bug-loss-33-non-blocking-input.md) | from a non-blocking pipe, `put` stored half its input | fixed |
+| [loss-34](bug-loss-34-export-to-standard-output.md) | `export -o -` gave no records, and `-o /dev/stdout` wiped a file | fixed |
+| [loss-35](bug-loss-35-capital-m.md) | `--keep-history 6M` kept six minutes | fixed |
+| [loss-36](bug-loss-36-history-setting.md) | `recover` turns 365 days of history into 14 | fixed |
+| [loss-37](bug-loss-37-rotted-backup.md) | `backup` exits 0 over a damaged part | fixed |
+| [loss-38](bug-loss-38-move-onto-rotted-backup.md) | a `move` onto a damaged backup gives a store that nobody can join | fixed |
+| [loss-39](bug-loss-39-backup-among-other-files.md) | `backup` writes among other people's files | fixed |
+| [loss-41](bug-loss-41-garbled-read-erases-the-trail.md) | one garbled read in `gc` erases the trail | fixed |
 | [loss-42](bug-loss-42-hole-in-the-trail.md) | after false 404s, `gc` left a hole in the trail | fixed |
+| [loss-43](bug-loss-43-move-loses-output.md) | jobs that end around a move lose their shared output | fixed |
+| [loss-44](bug-loss-44-move-false-404s.md) | after false 404s, `move` exits 0 without a job's output | fixed |
+| [loss-45](bug-loss-45-recover-loses-output.md) | a store recovered from a backup has lost its jobs' output | fixed |
+| [loss-46](bug-loss-46-slow-reader-cuts-output.md) | shared output lacks its end when the runner's standard error is read slowly | fixed |
+| [loss-47](bug-loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
+| [loss-48](bug-loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
+| [loss-49](bug-loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
 | [loss-50](bug-loss-50-lost-head.md) | lost head | open |
 | [loss-51](bug-loss-51-stale-swap-on-minio.md) | stale swap on MinIO | open |
+| [loss-52](bug-loss-52-one-403-skips-the-test.md) | one 403 makes `join` skip its test of conditional writes | fixed |
+| [loss-53](bug-loss-53-second-recovery-changes-history.md) | the second run of `recover --to` takes the other history | fixed |
+| [loss-54](bug-loss-54-diverged-checkout-overwrites-backup.md) | a diverged checkout overwrites the backup's saved writes | fixed |
+| [loss-55](bug-loss-55-discarded-rewind-vouches.md) | a checkout loses a saved write that a recovery left out, and keeps no copy | fixed |
 | [loss-56](bug-loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
+| [loss-57](bug-loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
 | [loss-58](bug-loss-58-two-dates-ahead.md) | two dates ahead | open |
-| [loss-59](bug-loss-59-replication-turned-on.md) | replication turned on | open |
+| [loss-59](bug-loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
 | [loss-60](bug-loss-60-cloned-server.md) | cloned server | open |
+| [wrong-01](bug-wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
+| [wrong-02](bug-wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
+| [wrong-03](bug-wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |
+| [wrong-04](bug-wrong-04-one-listing-makes-a-copy.md) | one listing without the anchor makes the live store a copy | fixed |
+| [wrong-05](bug-wrong-05-ctrl-c-under-asyncio-run.md) | after Ctrl-C under asyncio.run, write_ids calls a saved write unwritten | fixed |
+| [wrong-06](bug-wrong-06-timeout-around-several-writes.md) | a timeout around gather or a TaskGroup does not name all of its writes | fixed |
+| [wrong-07](bug-wrong-07-interrupted-in-a-jobs-outage.md) | a write that is interrupted while its job sits out an outage is not named | fixed |
+| [wrong-08](bug-wrong-08-outcome-through-a-new-endpoint.md) | through a new endpoint, outcome says that nothing was written of a saved write | fixed |
+| [wrong-09](bug-wrong-09-feed-misses-the-next-write.md) | an async feed missed a put that was made after `watch()` | fixed |
+| [wrong-10](bug-wrong-10-async-scan-ends-quietly.md) | read on after an error, an async scan ended early | fixed |
+| [wrong-11](bug-wrong-11-resume-repeats-an-import.md) | the advised resume repeated a whole import | fixed |
+| [wrong-12](bug-wrong-12-own-write-on-a-full-disk.md) | a write saved as the disk fills is not read in its own checkout | fixed |
+| [wrong-13](bug-wrong-13-write-during-a-repair.md) | a write saved during a repair drops out of the copy | fixed |
+| [wrong-14](bug-wrong-14-damaged-tail-goes-back.md) | one flipped bit takes offline reads back past the checkout's own write | fixed |
+| [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | fixed |
+| [wrong-16](bug-wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
+| [wrong-19](bug-wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
+| [wrong-20](bug-wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
+| [wrong-21](bug-wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
+| [wrong-22](bug-wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | fixed |
+| [wrong-23](bug-wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | fixed |
+| [wrong-24](bug-wrong-24-tsv-inch-mark.md) | in a TSV with an inch mark, another cell lost its quotes | fixed |
+| [wrong-25](bug-wrong-25-empty-gzip.md) | a `.gz` file of 0 bytes was imported as no records | fixed |
+| [wrong-26](bug-wrong-26-thousands-dot.md) | as an `int`, the German `12.000` was stored as 12 | fixed |
+| [wrong-27](bug-wrong-27-export-escaped.md) | `export > f` changed values' bytes | fixed |
+| [wrong-29](bug-wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
+| [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
+| [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
+| [job-01](bug-job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
+| [job-02](bug-job-02-patches-stop-the-store.md) | 300 small patches of one large record stop the store, and end runners | fixed |
+| [job-03](bug-job-03-result-raises.md) | a generator in a result ends the runner | fixed |
+| [job-04](bug-job-04-listener-ends-runner.md) | a listener's error ends the runner | fixed |
+| [job-05](bug-job-05-short-of-files.md) | a runner that is short of file descriptors exits, and kills its jobs | fixed |
+| [job-06](bug-job-06-large-dependants.md) | a job with 1,600 large dependants ends three runners, and is lost | fixed |
+| [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
+| [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
+| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
 | [job-13](bug-job-13-deleted-heartbeat.md) | deleted heartbeat | open |
 | [job-21](bug-job-21-retry-since.md) | retry since | open |
-| [job-22](bug-job-22-retry-drops-delay.md) | retry drops delay | open |
+| [job-22](bug-job-22-retry-drops-delay.md) | a delayed job that is retried with its dependency runs at once | fixed |
 | [job-23](bug-job-23-order-under-a-limit.md) | order under a limit | open |
-| [job-25](bug-job-25-paused-queue-returning-runner.md) | paused queue returning runner | open |
-| [job-26](bug-job-26-paused-schedule-reapplied.md) | paused schedule reapplied | open |
-| [job-27](bug-job-27-change-of-timezone.md) | change of timezone | open |
+| [job-25](bug-job-25-paused-queue-returning-runner.md) | a runner that was cut off at its claim starts a job of a paused queue | fixed |
+| [job-26](bug-job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
+| [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
 | [job-28](bug-job-28-wrong-date-starts-early.md) | wrong date starts early | open |
-| [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under lock | open |
-| [job-35](bug-job-35-released-jobs-priority.md) | released jobs priority | open |
-| [job-36](bug-job-36-delay-cut-short.md) | delay cut short | open |
+| [job-32](bug-job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
+| [job-33](bug-job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
+| [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
+| [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
+| [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
+| [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
+| [leak-04](bug-leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
+| [leak-05](bug-leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
+| [leak-06](bug-leak-06-deleted-checkout-comes-back.md) | a deleted checkout comes back open to all | fixed |
+| [leak-07](bug-leak-07-empty-gitignore.md) | a join on a full disk leaves `.gitignore` empty for good | fixed |
 | [leak-08](bug-leak-08-deleted-during-an-import.md) | a value deleted during a large import outlived its erasure | fixed |
 | [leak-09](bug-leak-09-post-beside-a-crowd.md) | beside a crowd of writers, an erased value stayed in its post | fixed |
 | [leak-10](bug-leak-10-oldest-segment-not-cut.md) | after false 404s, an erased value stayed in a segment | fixed |
-| [leak-11](bug-leak-11-erasure-in-the-checkout.md) | erasure in the checkout | open |
-| [leak-13](bug-leak-13-forwarding-address.md) | forwarding address | open |
-| [leak-14](bug-leak-14-refused-recovery.md) | refused recovery | open |
-| [leak-16](bug-leak-16-keys-in-the-workspace.md) | keys in the workspace | open |
-| [leak-17](bug-leak-17-proxy-password.md) | proxy password | open |
-| [hang-08](bug-hang-08-move-back-on-ceph.md) | move back on Ceph | open |
+| [leak-11](bug-leak-11-erasure-in-the-checkout.md) | an erased value stayed in the checkout | fixed |
+| [leak-13](bug-leak-13-forwarding-address.md) | after a move, an erased value stays in the old place's `head` | fixed |
+| [leak-14](bug-leak-14-refused-recovery.md) | an erased value stays in what a refused `recover` uploaded | fixed |
+| [leak-16](bug-leak-16-keys-in-the-workspace.md) | with no home folder, a role's keys were written into the workspace | fixed |
+| [leak-17](bug-leak-17-proxy-password.md) | an error printed part of the proxy's password | fixed |
+| [hang-01](bug-hang-01-copying-the-workspace.md) | a program that copies its own workspace is killed by SIGBUS | fixed |
+| [hang-02](bug-hang-02-restore-never-ends.md) | a restore that cannot get one object never ends | fixed |
+| [hang-03](bug-hang-03-false-404s-restart-a-restore.md) | false 404s send a restore back to its snapshot | fixed |
+| [hang-04](bug-hang-04-move-beside-a-crowd.md) | a `move` beside a crowd crashes writers | fixed |
+| [hang-05](bug-hang-05-no-spare-descriptor.md) | a moment without a spare descriptor ends following or compaction | fixed |
+| [hang-08](bug-hang-08-move-back-on-ceph.md) | with Ceph's traits, a move back to a cleared place never finishes | fixed |
+| [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | open |
 | [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
+| [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | keys after access denied | open |
+| [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
+| [hang-22](bug-hang-22-unpicklable-error.md) | an error that could not be unpickled hung a process pool | fixed |
+| [hang-23](bug-hang-23-feed-opened-in-an-outage.md) | a feed opened in an outage raised the same error for ever | fixed |
+| [hang-24](bug-hang-24-closing-a-feed.md) | `feed.close()` from another thread raised, and the reader waited on | fixed |
+| [hang-25](bug-hang-25-stalled-exports.md) | forty stalled exports blocked other calls | fixed |
+| [hang-26](bug-hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
 | [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | until idle after a rewind | open |
-| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root in a checkout | fixed |
+| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | timeouts overrun | open |
 | [other-01](bug-other-01-starved-transactions.md) | starved transactions | open |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
@@ -124,17 +224,31 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-07](bug-other-07-conflict-before-the-timeout.md) | conflict before the timeout | open |
 | [other-09](bug-other-09-resolver-fails.md) | resolver fails | open |
 | [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
-| [other-12](bug-other-12-behind-after-recover.md) | behind after recover | open |
+| [other-12](bug-other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
+| [other-13](bug-other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
 | [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
-| [other-19](bug-other-19-polling-goes-on.md) | polling without follow | fixed |
-| [other-22](bug-other-22-profile-with-environment-source.md) | profile with environment source | open |
+| [other-19](bug-other-19-polling-goes-on.md) | with `follow=False`, polling goes on after a wait | fixed |
+| [other-22](bug-other-22-credential-source-environment.md) | `--profile` with `credential_source = Environment` exited 7 | fixed |
 | [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys reported late | open |
-| [other-25](bug-other-25-new-traits.md) | new traits | open |
+| [other-25](bug-other-25-new-traits.md) | writes failed for a minute after new `traits` were uploaded | fixed |
 | [other-26](bug-other-26-doctor-and-folders.md) | doctor and folders | open |
 | [other-27](bug-other-27-long-runner-name.md) | long runner name | open |
-| [other-28](bug-other-28-long-fraction.md) | long fraction | open |
+| [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
+| [clients-01](bug-clients-01-dropped-database-stalls-forks.md) | after a database was dropped unclosed, every fork took 5 s | fixed |
+| [clients-02](bug-clients-02-prefix-outcome.md) | `outcome` said "Saved" of a prefix delete that had done only its first step | fixed |
+| [clients-06](bug-clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
+| [clients-07](bug-clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
+| [clients-08](bug-clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
+| [core-01](bug-core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
+| [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
-| [extra-02](bug-extra-02-copy-cancels-a-write.md) | copy cancels a write | open |
+| [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
+| [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
+| [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
+| [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
+| [operator-01](bug-operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
+| [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
+| [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |
