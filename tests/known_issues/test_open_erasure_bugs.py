@@ -40,6 +40,6 @@ async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(world):
     await a.run(a.db.backup(BACKUP))
     await a.run(erase(a.db))
     await a.run(a.db.close())
-    await recover_to(a, BACKUP, force=True)
+    await recover_to(a, BACKUP, force=True, discard=True)
     holding = [key for key, found in place.objects.items() if holds_secret(found.body)]
     expect(not holding, f"the value is in the live store, in {holding}")
