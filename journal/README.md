@@ -172,9 +172,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
 | [job-13](bug-job-13-deleted-heartbeat.md) | deleted heartbeat | open |
-| [job-21](bug-job-21-retry-since.md) | retry since | open |
+| [job-21](bug-job-21-retry-since.md) | `job retry --since` misses a job that a long dependency has just cancelled | fixed |
 | [job-22](bug-job-22-retry-drops-delay.md) | a delayed job that is retried with its dependency runs at once | fixed |
-| [job-23](bug-job-23-order-under-a-limit.md) | order under a limit | open |
+| [job-23](bug-job-23-order-under-a-limit.md) | under a `limit`, a job from a checkout that is behind overtakes an earlier one | fixed |
 | [job-25](bug-job-25-paused-queue-returning-runner.md) | a runner that was cut off at its claim starts a job of a paused queue | fixed |
 | [job-26](bug-job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
 | [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
@@ -214,14 +214,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-24](bug-hang-24-closing-a-feed.md) | `feed.close()` from another thread raised, and the reader waited on | fixed |
 | [hang-25](bug-hang-25-stalled-exports.md) | forty stalled exports blocked other calls | fixed |
 | [hang-26](bug-hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
-| [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | until idle after a rewind | open |
+| [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | `work --until-idle` waits for a delayed job that a rewind has cancelled | fixed |
 | [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | timeouts overrun | open |
-| [other-01](bug-other-01-starved-transactions.md) | starved transactions | open |
+| [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
 | [other-04](bug-other-04-after-running-shards.md) | after running shards | open |
 | [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | open |
-| [other-07](bug-other-07-conflict-before-the-timeout.md) | conflict before the timeout | open |
+| [other-07](bug-other-07-conflict-before-the-timeout.md) | contended transactions got `Conflict` before their timeout | fixed |
 | [other-09](bug-other-09-resolver-fails.md) | resolver fails | open |
 | [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
 | [other-12](bug-other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
@@ -249,6 +249,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
 | [operator-01](bug-operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
 | [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
+| [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
 | [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
+| [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |

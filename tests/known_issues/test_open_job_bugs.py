@@ -63,7 +63,7 @@ async def test_a_bucket_whose_date_is_ahead_starts_no_job_early(world, starts):
     expect(not await within(60, lambda: starts), "the job ran 12 hours early")
 
 
-@open_bug("other-04")
+@open_bug("other-04", always_shows=False)
 @virtual
 async def test_a_job_can_be_submitted_after_shards_that_are_running(world, starts):
     world.bucket.profile = "s3"
