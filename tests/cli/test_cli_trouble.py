@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from shell import COMMAND, PATIENCE_S, until
 
+import bucketlog
 from bucketlog_lab.store import Fault
 
 BRIEFLY = "--timeout", "0.5"
@@ -67,6 +68,22 @@ def test_a_diverged_checkout_can_be_exported_and_set_aside(diverged, url):
     diverged("join", url, code=10)
     assert ".bucketlog.aside-1" in diverged("join", url, "--set-aside").err
     assert diverged("scan", "--keys").out == "a\n"
+
+
+@pytest.mark.parametrize("agreed_by", ["the option", "the prompt"])
+def test_recover_discards_writes_since_a_rollback_only_by_agreement(diverged, url, tmp_path_factory, agreed_by):
+    bucketlog.join(url, other := tmp_path_factory.mktemp("other"))
+    with bucketlog.open(other, follow=False) as db:
+        db.put("since", 3)
+    assert "--discard" in diverged("recover", "--yes", code=10).err
+    if agreed_by == "the option":
+        diverged("recover", "--yes", "--discard")
+    else:
+        terminal = diverged.on_terminal("recover")
+        terminal.expect("DISCARDED")
+        terminal.type("y\n")
+        assert terminal.finish() == 0
+    assert diverged("scan", "--keys").out == "a\nb\n"
 
 
 def test_recover_asks_first(diverged, store, url):

@@ -280,3 +280,17 @@ async def test_a_snapshot_with_the_checkouts_own_records_leads_on_to_later_commi
         world.bucket.delete("head")
         await recover_to(old, None)
         assert "after" in await joined_records(world)
+
+
+@virtual
+async def test_a_head_that_cannot_be_compared_is_not_taken_for_an_earlier_state():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        start = dict(world.bucket.objects)
+        await fill(b.db, 12, prefix="theirs")
+        theirs, world.bucket.objects = world.bucket.objects, start
+        await fill(a.db, 60)
+        world.bucket.objects = theirs
+        world.bucket.inject("corrupt_body", "GET", head_of(world).index.segments[0].key)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, None, timeout=3)

@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from bucketlog.bucket.client import DamagedObject, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol.frames import Verdict
@@ -53,9 +54,13 @@ class LeftOut:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)
         if is_ours is None and not is_closed:
-            with suppress(Corrupt, Unavailable):
-                theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
-                is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+            try:
+                with suppress(Missing, DamagedObject):
+                    theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
+                    is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+            except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
+                logger.warning("%s could not be compared with this checkout: %s", url, error)
+                is_ours = False
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
         if is_ours is False or (is_ours is None and is_copy):
             self._add(url, head)

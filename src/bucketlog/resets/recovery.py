@@ -142,6 +142,8 @@ class _Recovery:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
+            if not is_own and to.bucket.endpoint == self._origin.bucket.endpoint:
+                self._findings.append("This checkout goes to the new one.")
         return found
 
     async def run(self, found: Standing, message: str, fences: Sequence[Fence]) -> Recovery:
