@@ -294,3 +294,15 @@ async def test_a_head_that_cannot_be_compared_is_not_taken_for_an_earlier_state(
         world.bucket.inject("corrupt_body", "GET", head_of(world).index.segments[0].key)
         with pytest.raises(Diverged, match="--discard"):
             await recover_to(a, None, timeout=3)
+
+
+@virtual
+async def test_a_rewind_since_the_state_that_came_back_is_no_other_history():
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await fill(a.db, 4, keys=1)
+        earlier = dict(world.bucket.objects)
+        await a.db.rewind(1)
+        await fill(a.db, 60, prefix="later")
+        world.bucket.objects = earlier
+        assert (await recover_to(a, None)).abandoned_commit is None

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
 from test_backup import history, varied
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, fill, records, until
 
 from bucketlog import Conflict, JoinRefused, NotLive, Unfinished
 from bucketlog_lab.simulation import virtual
@@ -225,3 +225,19 @@ async def test_a_job_that_waits_out_a_recovery_says_so():
         assert "was recovered" in (await a.db.jobs.show("new")).reason
         await working
         assert (await a.db.jobs.show("new")).state == "done"
+
+
+@virtual
+async def test_a_move_that_a_recovery_elsewhere_overtakes_does_not_report_success():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await fill(a.db, 5)
+        world.bucket.on_write = lambda key, _: key == "head" and a.pause()
+        moving = a.spawn(a.db.move(NEW))
+        await until(lambda: not open_places(world))
+        world.bucket.on_write = None
+        await recover_to(b, THIRD)
+        a.resume()
+        with pytest.raises(Conflict, match=THIRD):
+            await moving
+        assert open_places(world) == [THIRD]

@@ -30,7 +30,7 @@ from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.places import Forward, Handover, Home, closed_head, handover_in
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
@@ -295,6 +295,9 @@ class _Mover:
         if found.store_id == self._checkout.store_id and (found.forward or found.head):
             if found.round <= round:
                 return found
+            if found.forward and found.round >= round + RECOVERY_GAP:
+                self._may_be_closed = False
+                raise Conflict(f"A recovery has overtaken this move, and taken the store to {found.forward.url}.")
             if not found.is_backup:
                 raise _Open
         self._may_be_closed = False

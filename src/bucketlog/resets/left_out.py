@@ -58,6 +58,8 @@ class LeftOut:
                 with suppress(Missing, DamagedObject):
                     theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
                     is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+                    if not is_ours and head.position.lineage != held.lineage:  # a rewind brings old records back
+                        is_ours = None
             except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
                 logger.warning("%s could not be compared with this checkout: %s", url, error)
                 is_ours = False

@@ -30,7 +30,8 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     except NotRestored:  # it was cloned from a disk that was still joining
         return
     # A rollback that no checkout in hand is ahead of cannot be told from a healthy bucket.
-    if rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps:
+    is_rolled_back = rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps
+    if is_rolled_back:
         stage.note("the bucket is rolled back")
         bucket.objects = backup
         # Until the recovery, a checkout that is behind could give old commit numbers new contents. Nothing can
@@ -45,11 +46,14 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     await asyncio.sleep(rng.uniform(0, 5))
     while stage.is_bucket_lost:  # until the witness sees the new head
         node = operator.machine.new_node()
-        await ends(node, node.spawn(_recover(fleet, operator, node)))
+        # An upload that lands after a rollback may hold commits to which nothing leads any more.
+        await ends(node, node.spawn(_recover(fleet, operator, node, discard=is_rolled_back)))
         await asyncio.sleep(1)
     stage.events.append(Troubled(began=lost_at, at=true_time()))
 
 
-async def _recover(fleet: Fleet, operator: Member, node: Node) -> None:
+async def _recover(fleet: Fleet, operator: Member, node: Node, *, discard: bool) -> None:
     with fleet.tolerating_errors(operator, node):
-        await recover_async(node.machine.path, environment=node.env, bucket=node.bucket, timeout=CALM_TIMEOUT_S)
+        await recover_async(
+            node.machine.path, discard=discard, environment=node.env, bucket=node.bucket, timeout=CALM_TIMEOUT_S
+        )

@@ -87,7 +87,7 @@ class Witness:
         if kind == Kind.CLOSED and self._is_shed(place, body):
             stage.reached["handover shed"] += 1
         elif kind == Kind.CLOSED:
-            self._forwards[place.url] = forward_in(body)
+            self._forwards[place.url], self._backed_up[place.url] = forward_in(body), set()
             self._closed_at, last = self._closed_at or true_time(), handover_in(body).head
             is_recovery = not (last or is_open)  # of a move that did not finish
             if not is_recovery and (place is not self._bucket or HeadBytes(last).whole() != self._head):
