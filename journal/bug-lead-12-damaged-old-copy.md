@@ -8,9 +8,10 @@ State: fixed
 
 **Cause:** The copy was checked against its digest before the trail was asked, and any failure counted as divergence.
 
-**Fix:** A position that the trail proves needs no such check. Records with no position at all are still refused, as the
-guarantees require: `join --set-aside` is the way out.
+**Fix:** If the trail proves its position, it is put under `kept/` and restored. A first attempt skipped the check, and
+so dropped edited files. Records with no position at all are still refused, as the guarantees require: `join --set-aside`
+is the way out.
 
 **Cost:** None known.
 
-**Test:** `tests/checkout/test_folder_faults.py`, `test_a_damaged_copy_that_history_has_passed_catches_up`.
+**Test:** `tests/checkout/test_folder_faults.py`, `test_a_damaged_copy_that_history_has_passed_is_kept_and_catches_up`.

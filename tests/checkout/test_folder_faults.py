@@ -71,7 +71,7 @@ async def test_a_clone_that_lacks_a_file_is_still_refused_if_the_log_lacks_its_w
 
 
 @virtual
-async def test_a_damaged_copy_that_history_has_passed_catches_up():
+async def test_a_damaged_copy_that_history_has_passed_is_kept_and_catches_up():
     with World(tuning=ON_REQUEST) as world:
         a, _, folder = await two_checkouts(world)
         await fill(a.db, 40)
@@ -79,7 +79,10 @@ async def test_a_damaged_copy_that_history_has_passed_catches_up():
         await a.db.gc(keep_history=0)
         for path, data in tables_in(folder).items():
             path.write_bytes(data[::-1])
+        edited = set(tables_in(folder).values())
         assert await records((await world.start("b")).db) == await records(a.db)
+        [kept] = folder.glob("kept/*/.bucketlog")
+        assert set(tables_in(kept).values()) == edited
 
 
 @pytest.mark.parametrize(

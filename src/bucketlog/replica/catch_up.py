@@ -88,12 +88,16 @@ class CatchUp:
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
         """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
-        if await self.is_proven_prefix(held, head):
+        if await self._is_in_history(held, head):
             return
-        if not is_damaged:
-            await self._require_own_digest()
-        with suppress(Corrupt) if is_damaged else nullcontext():
-            await self.keep_copy()
+        damage = None if is_damaged else await self._find_damage()
+        is_remembered = await self._is_remembered(held, head)
+        if damage and not is_remembered:
+            finding = f"it is too old to compare with the log, and its records do not match its own digest ({damage})"
+            raise divergence.diverged(finding) from damage
+        if damage or not is_remembered:  # the trail proves its position, but not what someone may have edited
+            with suppress(Corrupt) if is_damaged or damage else nullcontext():
+                await self.keep_copy()
 
     async def is_proven_prefix(self, held: Position, head: Head) -> bool:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
@@ -126,7 +130,7 @@ class CatchUp:
             path,
         )
 
-    async def _require_own_digest(self) -> None:
+    async def _find_damage(self) -> Corrupt | None:
         checking = asyncio.create_task(self._client.env.offload(partial(self._local.check, True, recount=False)))
         try:
             beats = count()
@@ -134,10 +138,10 @@ class CatchUp:
                 self._client.note_progress(f"check {next(beats)}")  # on a large copy it outlasts any timeout
             checking.result()
         except Corrupt as error:
-            finding = f"it is too old to compare with the log, and its records do not match its own digest ({error})"
-            raise divergence.diverged(finding) from error
+            return error
         finally:
             checking.cancel()
+        return None
 
     def _restore_is_cheaper(self, held: Position, head: Head) -> bool:
         snapshots = head.index.snapshots

@@ -15,6 +15,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.checkout.turns import Turn
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.state_db import StateDb
 from bucketlog.local.state_file import Change, StateFile
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.resets import rewind
@@ -141,6 +142,7 @@ async def test_a_join_resumes_over_a_damaged_database_that_never_held_a_position
         with pytest.raises(Unavailable):
             await b.join(timeout=1)
         world.bucket.heal()
+        StateDb(b.machine.path / ".bucketlog", b.env).create()  # as an earlier release's unfinished join leaves it
         seal_with_no_draft(b)
         await b.join()
         assert (await (await b.open()).get("k")).value == 1
