@@ -306,3 +306,21 @@ async def test_a_rewind_since_the_state_that_came_back_is_no_other_history():
         await fill(a.db, 60, prefix="later")
         world.bucket.objects = earlier
         assert (await recover_to(a, None)).abandoned_commit is None
+
+
+@pytest.mark.parametrize("old_place", ["healthy", "without its head"])
+@pytest.mark.parametrize("history", ["kept", "erased"])
+@virtual
+async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_deleted(history, old_place):
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await a.db.put("token", 1)
+        await a.db.backup(BACKUP)
+        await a.db.delete("token")
+        await fill(a.db, 60)
+        if history == "erased":
+            await a.db.snapshot()
+            await a.db.gc(keep_history=0)
+        if old_place != "healthy":
+            world.bucket.delete("head")
+        assert (await recover_to(a, BACKUP, force=old_place == "healthy")).abandoned_commit is None

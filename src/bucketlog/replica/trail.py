@@ -53,14 +53,19 @@ class _Trail(Struct, array_like=True):
 
 async def is_on_trail(client: BucketClient, head: Head, held: Position) -> bool | None:
     """Whether the log passed through `held`; None if the trail does not say."""
-    return _has(_proven(await _read(client, head), head), held.round, held.chain)
+    return _has(_proven(await _read(client, head.position.store_id), head), held.round, held.chain)
 
 
 async def read_receipts(client: BucketClient, head: Head) -> dict[int, Receipt]:
     """Those of that head's log, by round."""
-    trail = await _read(client, head)
+    trail = await _read(client, head.position.store_id)
     proven = _proven(trail, head)
     return {each.round: each for each in trail.receipts if _has(proven, each.round, each.mark)}
+
+
+async def read_stretches(client: BucketClient, store_id: bytes) -> list[Stretch]:
+    """Of any history that the bucket has had."""
+    return (await _read(client, store_id)).stretches
 
 
 async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, receipts: Sequence[Receipt] = ()) -> None:
@@ -84,9 +89,9 @@ async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, rece
     await client.until_answered(Action.WRITE, f"replace {TRAIL}", attempt)
 
 
-async def _read(client: BucketClient, head: Head) -> _Trail:
+async def _read(client: BucketClient, store_id: bytes) -> _Trail:
     try:
-        return await client.read(TRAIL, lambda data: _decode(head.position.store_id, data))
+        return await client.read(TRAIL, lambda data: _decode(store_id, data))
     except (Missing, DamagedObject):
         return _Trail([])
 

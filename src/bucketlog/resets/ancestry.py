@@ -43,16 +43,17 @@ class Ancestry:
         known = (each for each in reversed(self._stretches) if each.first_round <= round <= each.last_round)
         return next((each.has(round, chain) for each in known), None)
 
-    def compare(self, theirs: Stretch) -> None:
-        """Rounds that lead up to a known one are known too, so show it the newest first."""
+    def link(self, theirs: Stretch) -> bool:
+        """False if they contradict it. Rounds that lead up to a known one are known too, so give the newest first."""
         for ours in self._stretches:
             if (last := min(ours.last_round, theirs.last_round)) >= max(ours.first_round, theirs.first_round):
                 marks = theirs.marks[: (last + 1 - theirs.first_round) * MARK_BYTES]
                 if not ours.has(last, marks[-MARK_BYTES:]):
-                    self.is_contradicted = True
-                elif self.has(theirs.first_round, marks) is None:
+                    return False
+                if self.has(theirs.first_round, marks) is None:
                     self._stretches.append(Stretch(theirs.first_round, marks))
-                    return
+                    break
+        return True
 
     def is_later(self, at: Position, than: Position) -> bool:
         """If so, `than` does not descend from `at`: neither the log's size nor a true time ever goes back."""

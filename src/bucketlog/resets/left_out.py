@@ -50,6 +50,9 @@ class LeftOut:
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
 
+    def is_in_doubt(self, head: Head, held: Position) -> bool:
+        return self._is_ours(head, held) is None
+
     async def note_head(self, url: str, head: Head, held: Position, *, is_copy: bool, is_closed: bool) -> None:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)

@@ -286,6 +286,10 @@ class _Recovery:
             may_lead_on = len(places) > 1 and checkout.position != before
         held = self._held = checkout.position
         for place, head in heads.items():
+            for witness in self._predecessors.places if place.copy_of else ():
+                if witness is not place and self._left_out.is_in_doubt(head, held):
+                    await self._go_to(witness)
+                    await salvage.trace_back(head.position.round, witness.last_head)
             await self._go_to(place)
             is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
             await self._left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)

@@ -8,8 +8,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing
-from bucketlog.checkout import Checkout, Stretch
-from bucketlog.errors import Corrupt, Diverged
+from bucketlog.checkout import Checkout, Stretch, read_stretches
+from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.format_1 import old_index
@@ -82,6 +82,21 @@ class Salvage:
         while may_skip and await self._cross(self._bridges):
             await self._follow_spans()
 
+    async def trace_back(self, round: int, head: Head | None) -> None:
+        """Learn how the local copy came from that round, as far as this place's segments and trail show."""
+        stretches = [stretch_of(head.frames)] if head and head.frames else []
+
+        async def note(key: str) -> None:
+            with suppress(Missing, DamagedObject):
+                stretches.append(stretch_of(await self._read(key)))
+
+        with suppress(Unavailable):  # it only spares a refusal
+            keys = [key for key in await self._stored_keys() if _is_segment(key) and (names.round_of(key) or 0) > round]
+            await in_lanes(keys, note)
+            stretches += await read_stretches(self._client, self._checkout.store_id)
+        for stretch in sorted(stretches, key=lambda stretch: -stretch.last_round):
+            self.ancestry.link(stretch)
+
     async def _stored_keys(self) -> dict[str, float]:
         """Every store has an anchor, so a listing that hides one which can be read is no listing of this place."""
         client = self._client
@@ -107,7 +122,7 @@ class Salvage:
 
     async def _note_object(self, key: str) -> None:
         async with self._unless_lost():
-            if "/segments/" in key and not key.endswith(names.outline_of("")):
+            if _is_segment(key):
                 await self._note_segment(key)
             elif "/snapshots/" in key:
                 await self._note_snapshot(key)
@@ -163,7 +178,7 @@ class Salvage:
 
     def _compare_spans(self) -> None:
         for span in sorted(self._spans, key=lambda span: -span.last):
-            self.ancestry.compare(span.marks)
+            self.ancestry.is_contradicted |= not self.ancestry.link(span.marks)
 
     async def _apply(self, frames: list[Frame]) -> None:
         checkout, start = self._checkout, 0
@@ -234,6 +249,10 @@ class Salvage:
     def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
+
+
+def _is_segment(key: str) -> bool:
+    return "/segments/" in key and not key.endswith(names.outline_of(""))
 
 
 def _sound_head(data: bytes) -> bytes:
