@@ -3,10 +3,11 @@
 import asyncio
 
 import pytest
+from copies.places import FAR, NEW, start_at
 from lease_stage import TTL, checkout_of, open_names, sweep, take
 from msgspec.structs import replace
 
-from bucketlog import LeaseLost, Unavailable
+from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
@@ -178,3 +179,29 @@ async def test_a_denied_heartbeat_is_called_missing_only_on_a_whole_listing(list
         world.bucket.inject(listing, "LIST", heartbeat.key)
         found = await heartbeat.read()
         assert isinstance(found, Unknown) and found.hint is Hint.DENIED
+
+
+@virtual
+async def test_a_heartbeat_that_came_and_was_deleted_between_two_looks_gives_no_second_holder():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        with pytest.raises(LeaseHeld):
+            await take(b)
+        await asyncio.sleep(TTL + 5)
+        world.bucket.inject("outage", client="a")
+        world.bucket.delete(lease.grant.heartbeat)
+        await take(b, wait=3 * TTL)
+        assert lease.is_lost
+
+
+@virtual
+async def test_a_holder_that_cannot_follow_a_move_does_not_renew_at_the_old_place_once_that_is_cleared():
+    with World() as world:
+        a, holder = await world.start("a"), await world.start("holder")
+        lease = await take(holder)
+        await a.db.move(NEW, endpoint=FAR)
+        world.bucket.objects = {"head": world.bucket.objects["head"]}
+        await take(await start_at(world, "b", NEW, FAR), wait=3 * TTL)
+        assert lease.grant.heartbeat in world.bucket.objects
+        assert lease.is_lost

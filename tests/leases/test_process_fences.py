@@ -87,7 +87,9 @@ def test_a_lost_lease_fences_neither_another_store_nor_another_block_nor_what_fo
             with pytest.raises(LeaseLost):
                 pool.submit(db.put, "k", 1).result()
             other.put("k", 1)
-            pool.submit(under_its_own_lease).result()
+            with pytest.raises(LeaseLost):
+                pool.submit(under_its_own_lease).result()
+            contextvars.Context().run(pool.submit, under_its_own_lease).result()  # as from another thread
             with db.unfenced():
                 db.put("opted out", 1)
                 with pytest.raises(LeaseLost):

@@ -161,6 +161,7 @@ async def test_promise_2_renewals_alone_do_not_keep_a_lease():
     with World() as world:
         a = await world.start("a")
         lease = await take(a)
+        await asyncio.sleep(TTL / 2)  # a first renewal counts only if `head` shows that the store is still there
         world.bucket.inject("missing", "GET", "head")
         hidden_at = true_time()
         _, lost_at = await a.run(timed(lease.lost()))

@@ -19,7 +19,7 @@ from bucketlog.checkout import turns
 from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import keys, ledger, model
 from bucketlog.jobs.ledger import Capabilities
-from bucketlog.leases import election, expiry, fences, grants, notes
+from bucketlog.leases import election, expiry, grants, notes, parents
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
@@ -150,7 +150,7 @@ IN_JSON = {
     "claim": ledger.JobClaim(runner="r", capabilities="s", started_at=1.5, attempts=2, keep_days=3.5),
     "what a runner can do": Capabilities(jobs={"n": "q"}, queues=["u"]),
     "store.json": Membership(url="u", store_id="s", is_joining=True),
-    "inherited lease": fences.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
+    "inherited lease": parents.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
     "deadline file": notes.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
 }
 STRUCTURES = {name: (msgspec.msgpack, value) for name, value in IN_MESSAGEPACK.items()}
@@ -179,7 +179,7 @@ def exact_bytes():
         "id": proposals.new_id(1, 2, Random(0)),
         "hashes": lines(records.digest_bytes(records.record_hash(b"k", b"1", 2)), frames.key_mark(b"k")),
         "start of a table": table.MAGIC,
-        "fences variable": lines(fences.FENCES_VARIABLE),
+        "fences variable": lines(parents.FENCES_VARIABLE),
         "object keys": lines(
             names.HEAD,
             names.SPOT_CHECK,

@@ -16,7 +16,7 @@ from waiting import until
 import bucketlog
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
-from bucketlog.leases.fences import InheritedFence, ParentLease
+from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.supervisor.strays import create_marker
 from bucketlog_lab.store import Fault
 

@@ -11,7 +11,7 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
-from bucketlog.leases.fences import own_fences
+from bucketlog.leases.fences import known_fences
 from bucketlog.protocol.documents import is_number
 
 if TYPE_CHECKING:
@@ -69,7 +69,7 @@ class AsyncLease(Held, AsyncWrites):
         await self._lease.lost()
 
     def _fences(self) -> Sequence[Fence]:
-        return [self._lease, *(fence for fence in own_fences(self._checkout) if fence is not self._lease)]
+        return [self._lease, *(fence for fence in known_fences(self._checkout) if fence is not self._lease)]
 
 
 async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:
@@ -84,7 +84,7 @@ async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:
     found = await survey(checkout, observations)
     observations.save(found.view)
     revoked = {grant.token for grant in found.seem_revoked}
-    return [LeaseInfo.of(it, it.token in revoked or observations.time_left_s(it) <= 0) for it in found.grants]
+    return [LeaseInfo.of(it, it.token in revoked or observations.seems_still(it)) for it in found.grants]
 
 
 def wait_s(wait: object) -> float:

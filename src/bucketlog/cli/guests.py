@@ -17,7 +17,9 @@ from bucketlog.cli.session import HOSTS_SHARE, Session
 from bucketlog.errors import Conflict
 from bucketlog.handoff.host import Guest
 from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
+from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
+from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
 
 
@@ -74,10 +76,11 @@ class _GuestDatabase(AsyncDatabase):
     def __init__(self, checkout: Checkout, max_staleness: float | None, guest: Guest) -> None:
         super().__init__(checkout, max_staleness, False, Path(guest.request.cwd))
         self._stop_watching()  # the checkout is not its to close
-        self._environ = guest.request.environ
+        self._guest = guest
 
     def _fences(self) -> Sequence[Fence]:
-        return inherited_fences(self._checkout, self._environ)
+        parents = leases_of(self._guest.pid, self._guest.request.environ, leases_folder(self._checkout))
+        return inherited_fences(self._checkout, parents)
 
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results

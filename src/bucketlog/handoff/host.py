@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from bucketlog.bucket.identity import settings_digest
-from bucketlog.handoff.line import ALIVE, EXIT, MOST_BYTES, SILENCE_S, WRITE_ID, Request, address_of, is_equal
+from bucketlog.handoff.line import ALIVE, EXIT, MOST_BYTES, SILENCE_S, WRITE_ID, Request, address_of, is_equal, peer_of
 from bucketlog.handoff.note import write_in_note
 from bucketlog.tasks import Children, stop
 
@@ -22,6 +22,7 @@ class Guest:
 
     def __init__(self, line: socket.socket, request: Request, folder: Path) -> None:
         self.request = request
+        self.pid = peer_of(line)[0]
         self._line, self._folder = line, folder
         self._messages: list[bytes] = []
 

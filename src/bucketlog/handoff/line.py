@@ -52,9 +52,14 @@ def address_of(folder: str | os.PathLike[str]) -> str:
     return f"\0bucketlog {os.geteuid()} {found.st_dev:x}.{found.st_ino:x} {code} {sys.getfilesystemencoding()}"
 
 
+def peer_of(line: _socket.socket) -> list[int]:
+    """The ids of the process at the other end, of its user and of its group."""
+    return list(memoryview(line.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I"))
+
+
 def is_equal(line: _socket.socket) -> bool:
     """Whether the process at the other end is running, and the system allows it just what it allows this one."""
-    peer = memoryview(line.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I")
+    peer = peer_of(line)
     return peer[1] == os.geteuid() and _standing(f"/proc/{peer[0]}") == _standing("/proc/self")
 
 

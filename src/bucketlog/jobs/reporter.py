@@ -9,6 +9,7 @@ from functools import partial
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.model import WorkEvent, WorkReport
+from bucketlog.leases.fences import borrowing_no_fence
 
 Listener = Callable[[WorkEvent], object]
 
@@ -48,7 +49,8 @@ class Reporter:
 
     def _hear(self, on_event: Listener, event: WorkEvent) -> None:
         try:
-            on_event(event)
+            with borrowing_no_fence(self._checkout):  # a job that has ended may still have its block open
+                on_event(event)
         except (Exception, SystemExit):
             logger.exception("`on_event` failed at the job %r (%s). The runner goes on.", event.id, event.kind)
 

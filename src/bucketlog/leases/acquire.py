@@ -215,7 +215,7 @@ class _Contender:
 
     def _is_worth_retrying(self, give_up_at: float) -> bool:
         if self._suspected and self._holder:  # one failed read must not waste the watch
-            watched_until = self._observations.of(self._holder).since + self._holder.ttl_s
+            watched_until = self._observations.counts_from(self._holder) + self._holder.ttl_s
             give_up_at = max(give_up_at, watched_until - self._left_out_s())
         if self._is_unreadable:
             return self._env.work_time() < give_up_at + min(_UNREADABLE_PATIENCE_S, self._checkout.timeout_s)

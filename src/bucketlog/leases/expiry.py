@@ -4,6 +4,7 @@ A watcher goes by what it has seen, and since when by its own clock. An error le
 """
 
 import enum
+import math
 from contextlib import suppress
 
 from msgspec import Struct
@@ -20,14 +21,17 @@ from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, 
 from bucketlog.protocol.names import HEARTBEATS, round_of
 from bucketlog.protocol.records import State, version_of
 
+_LONGEST_UNWATCHED_S = 10.0  # beyond the slowest sweeper's pace
 _LONGEST_PAUSE_S = 0.25  # watchers are few, and one whose listing is slow must take that for an outage
 
 
-class Sighting(Struct, frozen=True, array_like=True, gc=False):
+class Sighting(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     key: bytes  # the record that it is about,
     version: int  # for as long as that has this version
     etag: str  # of the heartbeat; CREATE if none has been seen
     since: float  # when the reply that first showed it was received
+    # An absence is no version: a heartbeat may have been written, renewed and deleted while nobody looked.
+    watched: tuple[float, float] | None = None  # the first and last of the latest run of looks that found none
 
 
 class _Saved(Struct, array_like=True):
@@ -57,9 +61,26 @@ class Observations:
         if self.of(grant).etag != etag:
             self._begin(grant.token, grant.key, grant.generation, etag)
 
+    def note_absent(self, grant: Grant, asked_at: float) -> None:
+        """It leaves a version that was seen as it is, since a swap will test that."""
+        if (seen := self.of(grant)).etag == CREATE:
+            self._has_news = True
+            self._sightings[grant.token] = replace(seen, watched=(self.counts_from(grant, asked_at), self._now()))
+
+    def counts_from(self, grant: Grant, asked_at: float = math.inf) -> float:
+        if (seen := self.of(grant)).etag != CREATE:
+            return seen.since
+        first, last = seen.watched or (seen.since, seen.since)
+        unwatched_s = min(asked_at, self._now()) - last
+        return first if unwatched_s <= max(_LONGEST_UNWATCHED_S, grant.ttl_s / 3) else self._now()
+
     def time_left_s(self, grant: Grant) -> float:
         """Until the version that was seen may be swapped for "revoked"."""
-        return self.of(grant).since + grant.ttl_s - self._now()
+        return self.counts_from(grant) + grant.ttl_s - self._now()
+
+    def seems_still(self, grant: Grant) -> bool:
+        """Whether it looks as it did a TTL ago."""
+        return self.of(grant).since + grant.ttl_s <= self._now()
 
     def recovery_left_s(self, version: int) -> float:
         """Until every holder from before the `recover` that wrote this version has stopped."""
@@ -103,6 +124,8 @@ class Observations:
 
 def _is_better(one: Sighting, other: Sighting) -> bool:
     """The earlier sight of one version, or else the sight of the later version."""
+    if one.etag == other.etag == CREATE and one.since == other.since:  # the same sight, watched for longer
+        return (one.watched or (0, 0))[1] > (other.watched or (0, 0))[1]
     return one.since < other.since if one.etag == other.etag else one.since > other.since
 
 
@@ -156,7 +179,7 @@ async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
 
 async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Liveness, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
-    place = checkout.bucket
+    place, asked_at = checkout.bucket, checkout.env.now()
     match await Heartbeat(checkout, grant).read():
         case Revoked():
             return await _revoked_at(place, checkout), False
@@ -170,6 +193,7 @@ async def _read(checkout: Checkout, grant: Grant, observations: Observations) ->
             checkout.client.note_failure("read a lease", Unknown(Hint.FAILED, f"{grant.heartbeat} is damaged"))
             return Liveness.UNKNOWN, True
         case Unknown(Hint.MISSING):  # as before a first renewal; the log is the evidence that it is held
+            observations.note_absent(grant, asked_at)
             return Liveness.HELD, True
         case failure:
             checkout.client.note_failure("read a lease", failure)
@@ -186,7 +210,8 @@ class Survey(Struct):
 
 
 async def survey(checkout: Checkout, observations: Observations) -> Survey:
-    """Raises unless the listing is complete. A heartbeat that it lacks leaves what was observed as it is."""
+    """Raises unless the listing is complete. A heartbeat that it lacks leaves a version that was seen as it is."""
+    asked_at = checkout.env.now()
     pages = checkout.client.pages(HEARTBEATS, longest_pause_s=_LONGEST_PAUSE_S)
     listed = {entry.key: entry async for page in pages for entry in page}
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
@@ -198,6 +223,8 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
             observations.note(grant, entry.etag)
             if entry.size == revoked_size:
                 seem_revoked.append(grant)
+        else:
+            observations.note_absent(grant, asked_at)
     dead = [key for key in listed if (last_round := round_of(key)) is not None and last_round <= view.position.round]
     return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [])
 

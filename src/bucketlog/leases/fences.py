@@ -1,56 +1,30 @@
-"""The leases that a write is made under without its asking: those of open blocks and of parent processes.
+"""The leases that a write is made under without its asking: those of blocks of Python, and of parent processes.
 
-A write from inside a block is that block's. Any other write of the process may be any block's, as from a thread pool,
-so it borrows the fences of all that are open on its store.
-
-A parent's lease reaches its child through a variable and a deadline file.
+A write from inside a block, or from work that it handed to a pool, is that block's. Any other write of the process may
+be any block's, so it borrows the fences of all that are open on its store, and of those that started its thread.
 """
 
-import asyncio
-import mmap
 import os
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
-from pathlib import Path
-from typing import Final, NamedTuple
-
-import msgspec
-from msgspec import Struct
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from typing import NamedTuple
 
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
-from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
-from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
-from bucketlog.leases.notes import Stamp, is_abandoned, marker_of
-
-FENCES_VARIABLE: Final = "BUCKETLOG_FENCES"
-
-_SUSPENDED_POLL_S = 0.1
-
-
-class _Block:
-    """Code that runs under a lease or, with no fence, has opted out of those around it."""
-
-    def __init__(self, checkout: Checkout, fence: Fence | None) -> None:
-        self.scope = _scope(checkout)
-        self.fence = fence
-        self.clock = current_clock()
-        self.pid = os.getpid()
-        self.ended_well: bytearray | mmap.mmap = bytearray(1)  # a fork turns it into shared memory
-
-    @property
-    def applies(self) -> bool:
-        return self.pid == os.getpid() or not self.ended_well[0]
+from bucketlog.leases.ancestry import inherited_leases
+from bucketlog.leases.blocks import Block, entered, not_opted_out, open_blocks, origin, own_blocks, possible_blocks
+from bucketlog.leases.grants import lease_key
+from bucketlog.leases.notes import leases_folder
+from bucketlog.leases.parents import InheritedFence, ParentLease
 
 
 class _Borrowed(BorrowedFence):
-    def __init__(self, block: _Block, fence: Fence) -> None:
+    def __init__(self, block: Block, fence: Fence, is_certain: bool) -> None:
         self.scope, self.clock = block.scope, block.clock
-        self.key = fence.key
+        self.key, self._is_certain = fence.key, is_certain
         self._fence: Fence | None = fence
-        self._block: _Block | None = block  # until the first check
+        self._block: Block | None = block  # until the first check
 
     @property
     def generation(self) -> int:
@@ -58,7 +32,7 @@ class _Borrowed(BorrowedFence):
 
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
-        if self._block and self._block.ended_well[0]:
+        if self._block and not self._block.binds(self._is_certain):
             self._fence, self.key = None, lease_key("")
         self._block = None
         try:
@@ -82,53 +56,70 @@ class PlainFence(NamedTuple):
         return False
 
 
-_entered: ContextVar[tuple[_Block, ...]] = ContextVar("bucketlog_fences", default=())
-_open: dict[_Block, None] = {}
-
-
 @contextmanager
 def fenced_by(checkout: Checkout, fence: Fence | None) -> Iterator[None]:
     """Fence this thread's or task's writes to the store, and the process's unclaimed ones. None opts out of both."""
-    block = _Block(checkout, fence)
+    block = Block(checkout, fence, _scope(checkout))
+    if fence:
+        from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
+
+        wrap_standard_library()
     try:
-        _entered.set((*_entered.get(), block))
+        entered.set((*entered.get(), block))
         if fence:
-            _open[block] = None
+            open_blocks[block] = None
         yield
+    except BaseException as error:
+        block.end(error)
+        raise
+    else:
+        block.end(None)
     finally:  # blocks need not end in the order that they began
-        _open.pop(block, None)
-        _entered.set(tuple(other for other in _entered.get() if other is not block))
-        if fence and block.pid == os.getpid():
-            with suppress(LeaseLost):
-                fence.check()
-                block.ended_well[0] = 1
+        entered.set(tuple(other for other in entered.get() if other is not block))
+        open_blocks.pop(block, None)
+
+
+def borrowing_no_fence(checkout: Checkout) -> AbstractContextManager[None]:
+    """For code that is known to work for no block but those that it is in."""
+    scope = _scope(checkout)
+    return nullcontext() if any(block.scope == scope for block in own_blocks()) else fenced_by(checkout, None)
 
 
 def own_fences(checkout: Checkout) -> list[Fence]:
-    """Those that the caller is known to run under."""
+    """Those that the caller is known to run under for as long as it runs."""
     fences: list[Fence] = []
     for block in _entered_blocks(checkout):
         fences = [*fences, block.fence] if block.fence else []
-    return [*inherited_fences(checkout), *fences]
+    is_opted_out = any(not block.fence and block.scope == _scope(checkout) for block in own_blocks())
+    return [*(it for it in inherited_fences(checkout) if not (it.is_block and is_opted_out)), *fences]
+
+
+def known_fences(checkout: Checkout) -> list[Fence]:
+    """For one write. With those of the blocks that handed its work to a pool."""
+    handed = [block for block in not_opted_out(own_blocks()) if block not in entered.get()]
+    return [*own_fences(checkout), *_borrowed(checkout, handed, is_certain=True)]
 
 
 def entered_fences() -> list[Fence]:
     """Of the blocks that this thread or task is in, on any store."""
-    return [block.fence for block in _entered.get() if block.fence]
+    return [block.fence for block in entered.get() if block.fence]
 
 
 def ambient_fences(checkout: Checkout) -> list[Fence]:
     """For a user's write that names no lease."""
-    scope = _scope(checkout)
-    blocks = [] if _entered_blocks(checkout) else [b for b in _open.copy() if b.scope == scope and b.applies]
-    return [*own_fences(checkout), *(_Borrowed(block, block.fence) for block in blocks if block.fence)]
+    blocks = [] if _entered_blocks(checkout) else possible_blocks()
+    return [*known_fences(checkout), *_borrowed(checkout, blocks, is_certain=False)]
+
+
+def _borrowed(checkout: Checkout, blocks: list[Block], is_certain: bool) -> list[Fence]:
+    return [_Borrowed(it, it.fence, is_certain) for it in blocks if it.fence and it.scope == _scope(checkout)]
 
 
 def borrowed_clock() -> JobClock | None:
     """For a thread that may be any job's, as a pool's is, whichever store it calls."""
-    if not _open or current_clock() or any(block.fence is None for block in _entered.get()):
+    if not open_blocks or current_clock() or any(block.fence is None for block in own_blocks()):
         return None
-    return slowest(block.clock for block in _open.copy())
+    return slowest(block.clock for block in open_blocks.copy())
 
 
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
@@ -145,107 +136,42 @@ def _scope(checkout: Checkout) -> object:
     return checkout.env.process, checkout.store_id
 
 
-def _entered_blocks(checkout: Checkout) -> list[_Block]:
+def _entered_blocks(checkout: Checkout) -> list[Block]:
     scope = _scope(checkout)
-    return [block for block in _entered.get() if block.scope == scope and block.applies]
+    return [block for block in entered.get() if block.scope == scope and block.applies]
 
 
-class ParentLease(Struct, frozen=True):
-    """An entry of `FENCES_VARIABLE`."""
-
-    store_id: str
-    name: str
-    generation: int
-    deadline_file: str
-
-
-class InheritedFence:
-    """A parent's lease. Another store's log cannot judge it, so there only its deadline holds."""
-
-    def __init__(self, parent: ParentLease, store_id: bytes, env: Environment) -> None:
-        self._parent = parent
-        self._env = env
-        self._is_ours = parent.store_id == store_id.hex()
-        self._asked_under = parent.generation
-        self.key = lease_key(parent.name if self._is_ours else "")
-
-    @property
-    def generation(self) -> int:
-        """That of the parent's latest grant."""
-        with suppress(LeaseLost):  # `check` reports it
-            self._asked_under = self.stamp().generation
-        return self._asked_under if self._is_ours else 0
-
-    def stamp(self) -> Stamp:
-        """Raises `LeaseLost` unless the file shows time left, or work that is only suspended."""
-        return self._read()[0]
-
-    def check(self) -> None:
-        if not self._read()[1]:
-            raise lease_lost(self._parent.name, TOO_LATE)
-
-    async def goes_on_after(self, generation: int) -> bool:
-        """Also true if it waited and the same grant turned out to have been renewed."""
-        has_waited = False
-        while True:
-            try:
-                stamp, has_time = self._read()
-            except LeaseLost:
-                return False
-            if has_time:
-                return has_waited or stamp.generation != (generation if self._is_ours else self._asked_under)
-            if is_abandoned(marker_of(Path(self._parent.deadline_file))):
-                return False
-            has_waited = True
-            await asyncio.sleep(_SUSPENDED_POLL_S)
-
-    def _read(self) -> tuple[Stamp, bool]:
-        """The stamp, and whether it shows time left."""
-        parent = self._parent
-        # The clocks come first: a process that is frozen after reading the file would wake to find it expired.
-        wall_time, now = self._env.wall_time(), self._env.now()
-        try:
-            stamp = msgspec.json.decode(Path(parent.deadline_file).read_bytes(), type=Stamp)
-        except (OSError, ValueError) as error:
-            raise lease_lost(parent.name, "it has ended, or its deadline file cannot be read") from error
-        is_resumed = stamp.can_resume and stamp.generation > parent.generation
-        if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):
-            raise lease_lost(parent.name, "its deadline file is from another boot or grant")
-        has_time = now + stamp.slept_s(now, wall_time) < stamp.deadline
-        if not has_time and not stamp.can_resume:
-            raise lease_lost(parent.name, TOO_LATE)
-        return stamp, has_time
-
-
-def parent_leases(environ: Mapping[str, str] = os.environ) -> list[ParentLease]:
+def parent_leases(checkout: Checkout) -> list[ParentLease]:
     """Outermost first."""
-    if not (text := environ.get(FENCES_VARIABLE)):
-        return []
-    try:
-        return msgspec.json.decode(text, type=list[ParentLease])
-    except ValueError as error:
-        raise LeaseLost(f"{FENCES_VARIABLE} is damaged, so the lease it names counts as lost: {error}.") from error
+    return [*inherited_leases(leases_folder(checkout)), *origin.get().parents]
 
 
-def inherited_fences(checkout: Checkout, environ: Mapping[str, str] = os.environ) -> list[InheritedFence]:
-    return [InheritedFence(parent, checkout.store_id, checkout.env) for parent in parent_leases(environ)]
+def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:
+    """A block of Python fences only its own store, in its programs as in itself."""
+    return [
+        InheritedFence(parent, checkout.store_id, checkout.env)
+        for parent in (parent_leases(checkout) if parents is None else parents)
+        if not parent.is_block or parent.store_id == checkout.store_id.hex()
+    ]
 
 
 def _before_fork() -> None:
-    for block in _open.copy():
-        if isinstance(block.ended_well, bytearray):
-            block.ended_well = mmap.mmap(-1, 1)
+    for block in open_blocks.copy():
+        block.share_ending()
 
 
 def _in_forked_child() -> None:
     """It belongs to the blocks that forked it, or else may to any. No renewal shows here, so the log alone judges."""
-    entered = _entered.get()
+    own = own_blocks()
     borrowing_writes.clear()
-    for block in _open.copy():
-        block.fence = block.fence and PlainFence(block.fence.key, block.fence.generation)
-        block.clock = None
-        if block not in entered and any(other.scope == block.scope for other in entered):
-            del _open[block]
+    for block in dict.fromkeys([*open_blocks, *_working_for()]):
+        block.note_fork(block.fence and PlainFence(block.fence.key, block.fence.generation))
+        if origin.get().starts_worker or (block not in own and any(other.scope == block.scope for other in own)):
+            open_blocks.pop(block, None)
+
+
+def _working_for() -> list[Block]:
+    return [*origin.get().certain, *origin.get().likely]
 
 
 os.register_at_fork(before=_before_fork, after_in_child=_in_forked_child)

@@ -1,19 +1,22 @@
 """A grant's heartbeat object: counted renewals by the holder, until a watcher swaps one for "revoked"."""
 
 import asyncio
+from contextlib import suppress
 from typing import Final
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Page, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Page, Stored, Unknown
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.grants import BROKEN, Terms
 from bucketlog.leases.side_loop import SideLoop
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap, wrap
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, kind_of, unwrap, wrap
+from bucketlog.protocol.head import HeadBytes
 
 _REVOKED: Final = b"revoked"
 _DEPARTED: Final = b"left at "
@@ -21,6 +24,7 @@ _OUTDATED: Final = _DEPARTED + b"the upgrade"
 _ARRIVED: Final = b"came at "
 _BROKEN: Final = b"broken as "
 _COUNTER_BYTES: Final = 8
+_FRONT_BYTES: Final = 1024
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
 _MOST_WAITS = 4
@@ -149,12 +153,15 @@ class Renewal:
 
     def __init__(self, checkout: Checkout, side: SideLoop, terms: Terms, deadline: LeaseDeadline) -> None:
         self._env = checkout.env
+        self._store_id = checkout.store_id
         self._side = side
         self._heartbeat = Heartbeat(checkout, terms, side)
         self._deadline = deadline
         self._timing = deadline.timing
         self._etag = CREATE
         self._last_counter = 0
+        self._is_at_live_place = False  # as `head` has shown since the heartbeat was created
+        self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
 
@@ -198,19 +205,23 @@ class Renewal:
     async def _try(self) -> None:
         if self._deadline.has_ended:
             return
-        counter = self._last_counter = self._last_counter + 1
         timeout_s = min(10.0, self._timing.ttl_s / 2)
+        if self._unproven and self._unproven[0] is self._side.bucket:  # more renewals would only hold up a move
+            return await self._prove(*self._unproven, timeout_s)
+        counter = self._last_counter = self._last_counter + 1
         self._unconfirmed[counter] = self._env.moment()
-        reply = await self._heartbeat.renew(counter, self._etag, timeout_s)
+        place, reply = self._side.bucket, await self._heartbeat.renew(counter, self._etag, timeout_s)
         if isinstance(reply, Stored):
-            self._confirm(counter, reply.etag)
+            await self._confirm(counter, reply.etag, place, timeout_s)
             return
         self._side.note_failure("renew a lease", reply)
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
+            place = self._side.bucket
             match await self._heartbeat.read(timeout_s):
                 case Renewed(etag, found_counter):
                     self._etag = etag  # a move's too; a late answer costs only one more try
-                    self._confirm(found_counter, etag)
+                    self._is_at_live_place &= found_counter in self._unconfirmed  # or a stray try made it anew
+                    await self._confirm(found_counter, etag, place, timeout_s)
                 case Revoked():
                     self._deadline.end("it was revoked")
                 case Broken():
@@ -218,8 +229,26 @@ class Renewal:
                 case Departed():
                     self._side.start(self._side.follow_move)
 
-    def _confirm(self, counter: int, etag: str) -> None:
+    async def _confirm(self, counter: int, etag: str, place: Bucket, timeout_s: float) -> None:
         if (sent_at := self._unconfirmed.get(counter)) is not None:
             self._unconfirmed = {later: at for later, at in self._unconfirmed.items() if later > counter}
             self._etag = etag
+            await self._prove(place, sent_at, timeout_s)
+
+    async def _prove(self, place: Bucket, sent_at: Moment, timeout_s: float) -> None:
+        self._unproven = place, sent_at
+        if self._is_at_live_place or await self._is_live(place, timeout_s):
+            self._is_at_live_place, self._unproven = True, None
             self._deadline.note_renewal(sent_at)
+
+    async def _is_live(self, place: Bucket, timeout_s: float) -> bool:
+        """A place that the store has left may have been cleared, and then takes a new heartbeat that nobody watches."""
+        reply = await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
+        if isinstance(reply, Unknown):
+            self._side.note_failure("read head", reply)
+        with suppress(Corrupt):
+            if isinstance(reply, Fetched) and kind_of(reply.body) == Kind.CLOSED:
+                self._side.start(self._side.follow_move)
+            elif isinstance(reply, Fetched):
+                return HeadBytes(reply.body).header.position.store_id == self._store_id
+        return False

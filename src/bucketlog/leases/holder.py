@@ -16,6 +16,7 @@ from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost
 from bucketlog.leases.heartbeat import Heartbeat, Renewal
+from bucketlog.leases.notes import Stamp
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
@@ -70,6 +71,12 @@ class HeldLease:
         if not self._is_renewing:
             self._is_renewing = True
             self._side.start(self._renewal.run)
+
+    def stamp(self) -> Stamp:
+        """Its deadline, for other processes. Safe from any thread."""
+        at, wall_at = self.deadline.at, self.deadline.wall_at
+        deadline = 0.0 if self.is_lost else at
+        return Stamp(self.env.boot_id(), self.generation, deadline - self.timing.grace_s, deadline, wall_at - at)
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
@@ -198,6 +205,10 @@ class Tenure:
     def clock(self, now: float) -> Winding:
         """A `JobClock`. Safe from any thread."""
         return self.winding
+
+    def stamp(self) -> Stamp:
+        stamp = self.lease.stamp()
+        return replace(stamp, warn_at=0.0, deadline=0.0) if self.has_ended else replace(stamp, can_resume=True)
 
     def _wind(self) -> None:
         touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()

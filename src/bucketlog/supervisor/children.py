@@ -19,10 +19,13 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import BOOT_VARIABLE, Environment, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.job_clock import CLOCK_VARIABLE, Winding
-from bucketlog.leases.fences import FENCES_VARIABLE, InheritedFence, ParentLease, inherited_fences, parent_leases
+from bucketlog.leases.ancestry import marker_content
+from bucketlog.leases.fences import inherited_fences, parent_leases
 from bucketlog.leases.grants import TOO_LATE, lease_lost
+from bucketlog.leases.handing_on import blocks_as_parents
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note, write_note
+from bucketlog.leases.parents import FENCES_VARIABLE, InheritedFence, ParentLease, encode_parents
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
 from bucketlog.supervisor.strays import abandoned_commands, create_marker, kill_strays
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
@@ -100,9 +103,9 @@ class _Supervisor:
         with ExitStack() as opened:
             try:
                 self._relay.write_file()
-                opened.callback(os.close, marker := create_marker(self._path))
-                self._relay.write_clock()
                 environ = {**os.environ, **env, **self._variables(foreground)}
+                opened.callback(os.close, marker := create_marker(self._path, marker_content(environ[FENCES_VARIABLE])))
+                self._relay.write_clock()
             except OSError as error:
                 cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
                 raise CannotStart(str(cause)) from cause
@@ -163,7 +166,7 @@ class _Supervisor:
         own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
-            FENCES_VARIABLE: msgspec.json.encode([*parent_leases(), own]).decode(),
+            FENCES_VARIABLE: encode_parents([*parent_leases(self._checkout), *blocks_as_parents(only_own=True), own]),
             BOOT_VARIABLE: boot_name(),
             **({CLOCK_VARIABLE: str(marker_of(self._path))} if has_clock else {}),
         }
@@ -215,7 +218,7 @@ class _DeadlineRelay:
         self._loss: LeaseLost | None = None
 
     def write_file(self) -> None:
-        self._write(self._own_stamp())
+        self._write(self._holding.stamp())
 
     def write_clock(self) -> None:
         """Into the marker, whose lock shows the command that someone is still there to wind it."""
@@ -279,7 +282,7 @@ class _DeadlineRelay:
         return False
 
     def _extend(self) -> None:
-        parents, own = self.check(), self._own_stamp()
+        parents, own = self.check(), self._holding.stamp()
         self.write_clock()
         try:
             self._write(own)  # before a thaw, so that the command wakes to the new generation
@@ -299,19 +302,6 @@ class _DeadlineRelay:
             holding.deadline.end(TOO_LATE)
         remove_note(self._path)
         self._command.order(Order.END, 0 if isinstance(holding, Tenure) and holding.has_ended else GRACE_S)
-
-    def _own_stamp(self) -> Stamp:
-        lease = _latest_lease(self._holding)
-        at, wall_at = lease.deadline.at, lease.deadline.wall_at
-        deadline = 0.0 if lease.is_lost else at
-        return Stamp(
-            boot_id=self._env.boot_id(),
-            generation=lease.generation,
-            warn_at=deadline - lease.timing.grace_s,
-            deadline=deadline,
-            booted_at=wall_at - at,
-            can_resume=isinstance(self._holding, Tenure),
-        )
 
     def _write(self, stamp: Stamp) -> None:
         if stamp != self._written:

@@ -14,6 +14,7 @@ from bucketlog.leases.acquire import acquire
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.parents import InheritedFence
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, is_in_foreground, watchdog
@@ -61,7 +62,8 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
     fences = ambient_fences(checkout)
     for fence in fences:
         fence.check()
-        if fence.key == lease_key(name):
+        may_outlive_it = isinstance(fence, InheritedFence) and fence.is_block
+        if fence.key == lease_key(name) and not may_outlive_it:
             raise LeaseHeld(f"This command already runs under {describe(name)}, and would wait for itself.")
     with _Interrupts() as interrupts:
         with suppress(OSError):  # it gets ready while we wait for the lease, and `run_child` reports a failure

@@ -9,11 +9,12 @@ from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 
+from bucketlog.environment import write_all
 from bucketlog.leases.notes import is_abandoned, marker_of, remove_note
 from bucketlog.supervisor.watchdog.sentinel import kill_marked
 
 
-def create_marker(deadline_file: Path) -> int:
+def create_marker(deadline_file: Path, content: bytes = b"") -> int:
     """A descriptor that holds its lock."""
     marker = marker_of(deadline_file)
     draft = marker.with_name(f"draft-{marker.name}")  # nobody may see it unlocked
@@ -21,6 +22,7 @@ def create_marker(deadline_file: Path) -> int:
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
+        write_all(descriptor, content)
         draft.replace(marker)
     except OSError:
         os.close(descriptor)

@@ -53,6 +53,8 @@ class Keeper:
                 return False
             launch = Launch(*message[1:])
             self._sentinel.guard(launch.mark)
+            with suppress(OSError):  # by which a process with a cleared environment finds its leases
+                os.write(descriptors[1], b"%d" % os.getpid())
             try:
                 command = _Command(holder, launch, descriptors[2:], self._clock, self._wakeups)
                 report = command.run()

@@ -1,0 +1,16 @@
+# job-30: cancelling one job fails another that writes from a pool
+
+State: fixed
+
+Found by: the suspects tester, a model.
+
+Showed: The other job's write raised `LeaseLost` for the cancelled job's lease.
+
+Cause: A pool's thread borrowed the fence of every open block.
+
+Fix: Work that is handed to a pool is fenced by its own block alone. A bare thread still borrows them all, as the manual
+says: one that a job started may be a shared worker that now does another's work.
+
+Cost: none known.
+
+Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`.

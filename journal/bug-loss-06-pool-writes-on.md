@@ -1,0 +1,21 @@
+# loss-06: a pool writes on after its block's lease is lost
+
+State: fixed
+
+Found by: the jobs tester, a model.
+
+Showed: A holder was paused past its TTL. `LeaseLost` ended its block, and its pool overwrote 26 of the next holder's 30
+records.
+
+Cause: A write from another thread borrowed the fences of the blocks that were open at that moment, and by then none
+was.
+
+Fix: Work keeps the leases that it started under. From its first lease on, a process wraps the standard library's pools,
+`Thread.start` and ways to start a process (`leases/handing_on.py`). Keeping every lost block in force was rejected,
+since it would refuse unrelated work for ever. So a worker that was running before the block, and is fed through a
+queue, is still fenced only while the block is open.
+
+Cost: bucketlog patches the standard library. Work that a block hands to a pool is refused after that block raises, and
+a thread that it started is refused for good once its lease is lost.
+
+Test: `test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing` in `tests/leases/test_handed_on_work.py`.

@@ -1,0 +1,127 @@
+"""Finds the leases of a process whose environment was cleared, as by `env -i`, `sudo` or `tox`, from its ancestors.
+
+An ancestor may have been started with the variable. Failing that, two kinds of marker tell:
+
+- A command's keeper is an ancestor of all of its processes, and holds its marker open. That has the job's clock, the
+  value of `FENCES_VARIABLE`, a line break, and the keeper's process id.
+- A block's marker is named for its process. It has a line for each program that the block started, which gives that
+  program's process id, its start time and the block's lease.
+"""
+
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from bucketlog.job_clock import Winding
+from bucketlog.leases.notes import is_abandoned, marker_of
+from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
+
+_KEEPER: Final = b"bucketlog-watch"
+_COMMANDS_MARKER: Final = "command-"
+_BLOCKS_MARKER: Final = "block-command-"
+_CLOCK_BYTES: Final = len(Winding().encode())
+_START_TIME: Final = 19  # among the fields that follow the name
+
+
+class _Process(NamedTuple):
+    pid: int
+    name: bytes
+    parent: int
+    identity: bytes  # of this boot's processes
+
+
+def marker_content(fences: str) -> bytes:
+    """A command's, but for the keeper's part."""
+    return bytes(_CLOCK_BYTES) + fences.encode() + b"\n"
+
+
+def note_program(pid: int, parents: list[ParentLease]) -> None:
+    """It may replace itself with one that has no variables, and leave no ancestor that had them."""
+    if (process := _process(pid)) is None:
+        return
+    for parent in (it for it in parents if it.deadline_file):
+        marker = marker_of(Path(parent.deadline_file))
+        with suppress(OSError), open(os.open(marker, os.O_WRONLY | os.O_APPEND), "wb") as file:
+            file.write(process.identity + encode_parents([parent]).encode() + b"\n")
+
+
+def inherited_leases(leases_folder: Path | None = None) -> list[ParentLease]:
+    """This process's, outermost first. A variable that is set, even to nothing, is believed."""
+    text = os.environ.get(FENCES_VARIABLE)
+    return _own_leases_above(leases_folder) if text is None else decode_parents(text)
+
+
+def leases_of(pid: int, environ: Mapping[str, str], leases_folder: Path) -> list[ParentLease]:
+    """Likewise, another process's."""
+    text = environ.get(FENCES_VARIABLE)
+    return _leases_above(pid, leases_folder) if text is None else decode_parents(text)
+
+
+@cache
+def _own_leases_above(leases_folder: Path | None) -> list[ParentLease]:
+    return _leases_above(os.getpid(), leases_folder)
+
+
+def _leases_above(pid: int, leases_folder: Path | None) -> list[ParentLease]:
+    markers: list[Path] = []
+    with suppress(OSError):
+        markers = list(leases_folder.glob(f"*{_COMMANDS_MARKER}*")) if leases_folder else []
+    inner: list[ParentLease] = []
+    while process := _process(pid):
+        if (text := _kept_by(process, markers) or _started_with(process)) is not None:
+            return decode_parents(text) + inner
+        inner, pid = _given_to(process, markers) + inner, process.parent
+    return inner
+
+
+def _kept_by(process: _Process, markers: list[Path]) -> str | None:
+    for marker in [*_open_markers(process.pid), *markers] if process.name == _KEEPER else ():
+        fences, _, keeper = _read(marker)[_CLOCK_BYTES:].partition(b"\n")
+        if keeper == b"%d" % process.pid and not is_abandoned(marker):
+            return os.fsdecode(fences)
+    return None
+
+
+def _open_markers(keeper: int) -> Iterator[Path]:
+    """They may be any checkout's, but show only to the keeper's own user and to root."""
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{keeper}/fd").iterdir():
+            with suppress(OSError):
+                if descriptor.readlink().match(f"leases/{_COMMANDS_MARKER}*"):
+                    yield descriptor
+
+
+def _started_with(process: _Process) -> str | None:
+    prefix = f"{FENCES_VARIABLE}=".encode()
+    variables = _read(Path(f"/proc/{process.pid}/environ")).split(b"\0")
+    return next((os.fsdecode(it.removeprefix(prefix)) for it in variables if it.startswith(prefix)), None)
+
+
+def _given_to(process: _Process, markers: list[Path]) -> list[ParentLease]:
+    parents_markers = (it for it in markers if it.name.startswith(f"{_BLOCKS_MARKER}{process.parent}-"))
+    lines = (line for it in parents_markers for line in _read(it).splitlines() if line.startswith(process.identity))
+    return [parent for line in lines for parent in decode_parents(line.removeprefix(process.identity).decode())]
+
+
+def _process(pid: int) -> _Process | None:
+    if not (_has_proc() and (status := _read(Path(f"/proc/{pid}/stat")))):
+        return None
+    name, _, rest = status.partition(b"(")[2].rpartition(b") ")
+    fields = rest.split()
+    return _Process(pid, name, int(fields[1]), b"%d %b " % (pid, fields[_START_TIME]))
+
+
+def _has_proc() -> bool:
+    """Another namespace's would name the wrong processes."""
+    with suppress(OSError):
+        return os.readlink("/proc/self") == str(os.getpid())
+    return False
+
+
+def _read(path: Path) -> bytes:
+    with suppress(OSError):
+        return path.read_bytes()
+    return b""
