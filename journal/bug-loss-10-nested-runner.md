@@ -12,4 +12,4 @@ Fix: Already fixed for 0.2.0, and confirmed on real processes. `Custody` adds th
 
 Cost: none known.
 
-Test: TESTNAME
+Test: `test_it_claims_and_saves_nothing_after_a_cancel` in `tests/jobs/test_job_nested_runners.py`.

@@ -7,7 +7,7 @@ from jobs.job_world import Starts, start_runner, until
 from lease_stage import TTL, heartbeats, take
 from open_bugs import expect, expect_no, open_bug, within
 
-from bucketlog import LeaseHeld, Unavailable
+from bucketlog import Unavailable
 from bucketlog_lab.simulation import true_time, virtual
 
 HOUR_S, DAY_S = 3600, 86_400
@@ -35,21 +35,17 @@ async def test_a_bucket_whose_date_is_behind_for_a_while_prunes_no_job(world, st
     expect(len(starts) == 1, "one id ran twice")
 
 
-@open_bug("job-13")
+@open_bug("job-13", always_shows=False)
 @virtual
-async def test_a_deleted_heartbeat_gives_no_second_holder(world):
+async def test_a_first_heartbeat_that_is_deleted_at_once_gives_no_second_holder(world):
     a, b = await world.start("a"), await world.start("b")
     lease = await take(a)
-    with pytest.raises(LeaseHeld):
-        await take(b)
-    await asyncio.sleep(TTL + 5)
-    world.bucket.inject("outage", client="a")
-    [key] = heartbeats(world)
-    world.bucket.delete(key)
-    try:
-        await take(b)
-    except (LeaseHeld, Unavailable):
-        return
+    await asyncio.sleep(0.5)
+    taking = asyncio.ensure_future(take(b, wait=3 * TTL))
+    while not heartbeats(world):
+        await asyncio.sleep(0.001)
+    world.bucket.delete(*heartbeats(world))
+    await taking
     expect(lease.is_lost, "the lease has two holders")
 
 

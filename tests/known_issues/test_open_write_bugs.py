@@ -3,7 +3,8 @@
 import asyncio
 
 import pytest
-from open_bugs import expect_no, open_bug
+from open_bugs import expect, expect_no, open_bug
+from writer.test_answers import behind
 from writer.test_starved_transactions import increment, repeat, summing_up
 
 from bucketlog import Conflict, Unavailable
@@ -32,3 +33,11 @@ async def test_gathered_large_commits_are_all_saved(world):
     batches = [{f"{batch}/{n}": n for n in range(2001)} for batch in range(60)]
     with expect_no(Unavailable):
         await asyncio.gather(*(a.spawn(a.db.commit(put=batch)) for batch in batches))
+
+
+@open_bug("core-02")
+@virtual
+async def test_a_large_write_gets_through_a_full_link():
+    async with behind() as (_, far):
+        saved, _ = await asyncio.wait([far.spawn(far.db.put("k", "x" * 70_000))], timeout=10)
+        expect(saved, "the write waited for its copy to catch up")

@@ -219,3 +219,24 @@ async def test_a_runner_that_is_behind_saves_its_job_and_then_waits_for_its_copy
         await near.run(near.db.jobs.submit("job", "b"))
         await asyncio.sleep(60)
         assert starts == ["a", "b"]
+
+
+@virtual
+async def test_a_hefty_write_is_answered_too():
+    async with behind() as (_, far):
+        for _ in range(2):
+            await promptly(far, far.db.put("k", "x" * 17_000), within_s=4)
+
+
+@virtual
+async def test_a_write_that_follows_an_interrupted_one_is_answered_too():
+    async with behind() as (world, far):
+        await promptly(far, far.db.put("k", "first"))
+        post = world.bucket.inject("hold", "PUT", names.INBOX, client="far", count=2)
+        writing = far.spawn(far.db.put("k", "old"))
+        await post.reached(2)
+        writing.cancel()
+        saved = await promptly(far, far.db.put("k", "new"), within_s=4)
+        post.release()
+        await asyncio.sleep(3)
+        assert (await world.near[0].db.get("k")).version == saved.commit

@@ -38,6 +38,7 @@ from bucketlog.writer.pending import CLOSED, Fence, Write
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
 _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
+_SERIES_LOOK_S = 1.5
 _MOST_UNDER_WAY = 2000
 _PREPARATIONS = 4
 
@@ -125,12 +126,7 @@ class Committer:
         except (Unavailable, HistoryGone) as error:
             raise OutcomeUnknown(f"The outcome is not known yet. {error}", id.hex()) from error
         if decision is None and at.round < window[-1]:
-            write = Write(None, [], self._replica.requests.count)
-            write.id, write.seen = id, at
-            write.note_sent(window[-1])
-            write.withdraw(_NeverDecided())
-            with as_errand(), suppress(_NeverDecided):
-                decision = await self._decide(write, timeout_s)
+            decision = await self._cancel(id, at, timeout_s)
         self._doubts.remove(id)
         if gone and not (decision and decision.verdict <= Verdict.EDITED):
             raise HistoryGone(
@@ -138,6 +134,16 @@ class Committer:
                 "asking again will not help. Look at the records that it would have written."
             ) from gone
         return decision
+
+    async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:
+        """The log holds no decision on it up to `seen`. Gives whichever comes first after that, if any does."""
+        write = Write(None, [], self._replica.requests.count)
+        write.id, write.seen = id, seen
+        write.note_sent(window_of(id)[-1])
+        write.withdraw(_NeverDecided())
+        with as_errand(), suppress(_NeverDecided):
+            return await self._decide(write, timeout_s)
+        return None
 
     async def settle_doubts(self, timeout_s: float) -> None:
         """Make sure that no write which was abandoned before now can land after the caller's next."""
@@ -162,10 +168,18 @@ class Committer:
         await stop(*self._settling.values())
         self._doubts.under_way.close()
 
-    def _settle(self, id: bytes) -> asyncio.Task[None]:
+    @property
+    def _is_behind(self) -> bool:
+        return self.writer.machine.lag.was_outrun(self._env.now()) or self._replica.requests.is_behind(
+            self._replica.known
+        )
+
+    def _settle(self, id: bytes, seen: Position | None = None) -> asyncio.Task[None]:
         async def settle() -> None:
+            if seen and self._is_behind:  # its answer will come long before the log does
+                await self._cancel(id, seen, self._client.patience_s)
             # Once its window has passed it cannot land, and what became of it is only its caller's concern.
-            if self._replica.known.round < window_of(id).stop - 1:
+            elif self._replica.known.round < window_of(id).stop - 1:
                 with suppress(HistoryGone, InvalidInput):
                     await self.outcome(id, self._client.patience_s)
             self._doubts.remove(id)
@@ -308,10 +322,13 @@ class Committer:
         their rounds are uploaded only a few times.
         """
         tuning, replica = self._env.tuning, self._replica
-        if size < tuning.hefty_bytes or self._under_way > 1:
+        if size < tuning.hefty_bytes or self._under_way > 1 or self._is_behind:
             return None
         if self._env.now() - replica.known.confirmed_at > tuning.inline_recent_s / 4:
-            await self._synced(timeout_s)
+            try:
+                await asyncio.wait_for(self._synced(timeout_s), _SERIES_LOOK_S)
+            except TimeoutError:  # the choice is not worth waiting for a copy that cannot keep up
+                return None
         if not (header := replica.known.header) or header.pace_ms or header.combining.is_shared:
             return None
         since = self._client.fine_time() - tuning.inline_recent_s
@@ -409,7 +426,7 @@ class Committer:
         write.note_id = None
         self._doubts.note_end(write)
         if is_interrupted and not self.is_closed:
-            self._settle(write.id)
+            self._settle(write.id, write.seen)
 
 
 class _NeverDecided(Error):

@@ -85,6 +85,9 @@ class Lag:
     def ask_at(self) -> float:
         return min((question.ask_at for question in self._questions), default=math.inf)
 
+    def was_outrun(self, now: float) -> bool:
+        return now <= self._outrun_at + _LASTING_S
+
     def _keep(self, wanted: set[Errand]) -> None:
         kept = (each._replace(writes=[w for w in each.writes if w in wanted]) for each in self._questions)
         self._questions = [question for question in kept if question.writes]
