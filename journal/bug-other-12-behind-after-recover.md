@@ -12,7 +12,6 @@ lineages was lost with `head`.
 **Fix.** A `head` that the records show to be an earlier state disputes nothing, and the trail decides over the recent
 rounds. Earlier lineages are taken from the checkout's rounds and from the names of objects.
 
-**Cost.** A checkout that cannot be proven a prefix keeps its old copy as it catches up. If the objects are lost too,
-one from before an old rewind must still be set aside.
+**Cost.** A checkout that cannot be proven a prefix keeps its old copy as it catches up.
 
 **Test.** In `tests/copies/test_left_out.py`, `test_a_checkout_that_is_only_behind_catches_up`.

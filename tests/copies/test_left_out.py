@@ -324,3 +324,23 @@ async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_delete
         if old_place != "healthy":
             world.bucket.delete("head")
         assert (await recover_to(a, BACKUP, force=old_place == "healthy")).abandoned_commit is None
+
+
+@pytest.mark.parametrize("reset", ["rewind", "recovery"])
+@virtual
+async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_up(reset):
+    with World(tuning=ON_REQUEST) as world:
+        a, asleep = await idle(world, "a", "asleep")
+        await asleep.db.put("first", 1)
+        await fill(a.db, 2)
+        if reset == "rewind":
+            await a.db.rewind(2)
+        else:
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        await fill(a.db, 50)
+        await a.db.snapshot(full=True)
+        await a.db.gc(keep_history=0)
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        assert await records(asleep.db) == await records(a.db)

@@ -241,3 +241,19 @@ async def test_a_move_that_a_recovery_elsewhere_overtakes_does_not_report_succes
         with pytest.raises(Conflict, match=THIRD):
             await moving
         assert open_places(world) == [THIRD]
+
+
+@pytest.mark.parametrize("at", [0, 5, 40, -1])
+@virtual
+async def test_a_damaged_forwarding_address_is_not_taken_for_a_damaged_store(at):
+    with World(tuning=ON_REQUEST) as world:
+        a, stale = [await world.start(name, follow=False) for name in ("a", "stale")]
+        await a.db.move(NEW)
+        address = bytearray(world.bucket.read("head"))
+        address[at] ^= 1
+        world.bucket.write("head", bytes(address))
+        before = everything(world)
+        for target in None, HOME, THIRD:
+            with pytest.raises(NotLive, match="forwarding address"):
+                await recover_to(stale, target)
+        assert everything(world) == before

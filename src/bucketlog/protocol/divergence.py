@@ -3,6 +3,7 @@
 from bucketlog.errors import Diverged
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import Position
 
 WAY_OUT = (
@@ -40,9 +41,9 @@ def require_follows(held: Position, frame: Frame) -> None:
 def require_ancestor(held: Position, head: Head) -> bool:
     """Check `held` against the fork points; true if one of them proves it a prefix."""
     ids = [lineage.id for lineage in head.index.lineages]
-    if held.lineage not in ids:
+    if held.lineage not in ids and not _may_be_forgotten(held, head.index.lineages):
         raise diverged(f"the bucket has never had its lineage, {held.lineage.hex()}")
-    later = head.index.lineages[ids.index(held.lineage) + 1 :]
+    later = head.index.lineages[ids.index(held.lineage) + 1 if held.lineage in ids else 0 :]
     for child in later:
         # Rounds that hold no commit may be lost without harm.
         if child.fork and (held.commit, held.digest) == (child.fork.commit, child.fork.digest):
@@ -55,6 +56,12 @@ def require_ancestor(held: Position, head: Head) -> bool:
                 f"commit {child.fork.commit} without {'its later' if is_past_fork else 'some of its'} commits"
             )
     return False
+
+
+def _may_be_forgotten(held: Position, lineages: list[Lineage]) -> bool:
+    """A recovery that had no index may not have known the oldest lineages."""
+    was_recovered = any(lineage.cause == "recover" for lineage in lineages)
+    return was_recovered and all(held.round < lineage.fork.round for lineage in lineages if lineage.fork)
 
 
 def has_same_records(held: Position, head: Head) -> bool:

@@ -95,6 +95,11 @@ class _Recovery:
                 f"`bucketlog sync` follows it. If it is lost there, run `bucketlog recover --to {found.forward.url}`."
             )
             raise NotLive(f"The store has moved to {found.forward.url}, so nothing was changed", advice=advice)
+        if found.is_damaged_forward(self._checkout.store_id):
+            raise NotLive(
+                f"The store has left {bucket.url}, whose forwarding address is damaged, so nothing was changed",
+                advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
+            )
         if place.copy_of and found.store_id in (None, self._checkout.store_id):
             raise not_home(bucket, place.copy_of)
         if not (found.head or remembered):

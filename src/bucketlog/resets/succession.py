@@ -110,7 +110,9 @@ class Predecessors:
             await self._go_on_from(place, endpoint)
 
     async def _go_on_from(self, place: Place, endpoint: str) -> None:
-        if forward := place.found.forward:
+        if place.found.is_damaged_forward(self._checkout.store_id):
+            self.unchecked.append(f"wherever it went from {place.url} (the forwarding address there is damaged)")
+        elif forward := place.found.forward:
             onward = forward.url, endpoint if forward.endpoint is None else forward.endpoint
             await self._visit(*onward, after=forward.round)
             place.leads_on = self._seen[onward] is not None
