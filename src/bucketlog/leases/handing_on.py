@@ -8,7 +8,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial, wraps
 from types import ModuleType
 from typing import Any, Final
@@ -32,7 +32,10 @@ def wrap_standard_library() -> None:
     import subprocess
 
     _wrap(threading.Thread, "start", _start_thread)
-    _wrap(ThreadPoolExecutor, "submit", _submit)
+    with suppress(RuntimeError):  # once the main thread has ended, it can be neither loaded nor used
+        from concurrent.futures import ThreadPoolExecutor
+
+        _wrap(ThreadPoolExecutor, "submit", _submit)
     _wrap(getattr(sys.modules.get("concurrent.futures.process"), "ProcessPoolExecutor", None), "submit", _submit)
     for method in _POOL_METHODS:
         _wrap(getattr(sys.modules.get("multiprocessing.pool"), "Pool", None), method, _submit)
