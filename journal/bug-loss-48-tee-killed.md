@@ -11,6 +11,11 @@ Cause: The keeper killed what was left as soon as the shell exited.
 Fix: It first waits up to 5 s while any process that is left is busy or reads from a pipe. The lease's deadline holds
 meanwhile. Without /proc, as on macOS, only a busy one is waited for.
 
+The first fix counted the 5 s from the exit. With runners paused for 6 s at a time, 14 of 500 jobs still lost lines, since
+`tee` was blocked on the runner's pipe. They now count from when the runner hears of the exit. A filter is still killed
+if the job's lease ends first.
+
 Cost: A command that leaves such a process behind ends up to 5 s later.
 
-Test: `test_a_filter_passes_on_what_the_job_printed` in `tests/cli/test_cli_verdicts.py`.
+Test: `test_a_filter_passes_on_what_the_job_printed` and `test_a_filter_outlasts_a_pause_of_the_runner` in
+`tests/cli/test_cli_verdicts.py`.

@@ -3,11 +3,14 @@
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from shell import COMMAND, PATIENCE_S, next_event, until
 from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
+
+from bucketlog.supervisor.watchdog.keeper import GRACE_S
 
 RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
 
@@ -156,3 +159,18 @@ def test_a_runner_takes_no_more_jobs_than_it_has_files_for(cli, teammate):
     until(lambda: starts.exists() and len(starts.read_text().split()) == 8)
     (cli.folder / "open").touch()
     assert runner.communicate(timeout=PATIENCE_S)[0] == b"Jobs: 45 done.\n"
+
+
+@needs_proc
+def test_a_filter_outlasts_a_pause_of_the_runner(cli, teammate):
+    """It prints more than the runner's pipe holds, and less than that and its own do."""
+    text = f"exec > >(cat); {GATED}; seq 14000"
+    runner, pid = start_one(cli, teammate, {"command": ["bash", "-c", text], "share_output": True}, "--ttl", "120")
+    runner.send_signal(signal.SIGSTOP)
+    (cli.folder / "open").touch()
+    until(lambda: not Path(f"/proc/{pid}").exists())
+    time.sleep(GRACE_S + 1)
+    runner.send_signal(signal.SIGCONT)
+    runner.terminate()
+    runner.communicate(timeout=PATIENCE_S)
+    assert "".join(part.text for part in teammate.jobs.logs("one")).split() == [str(n) for n in range(1, 14_001)]

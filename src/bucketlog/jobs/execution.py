@@ -223,6 +223,7 @@ class Executor:
                 stdout=relay.writing,
                 stderr=relay.writing,
                 stop=stop,
+                on_lingering=relay.note_exit,
             )
         finally:
             await relay.finish()

@@ -88,9 +88,13 @@ class Relay:
         self._has_exited = False
         self._loop.add_reader(self._reading, self._on_readable)
 
+    def note_exit(self) -> None:
+        """What is left of its output no longer waits for a slow reader."""
+        self._has_exited = True
+
     async def finish(self) -> None:
         """Once the job's processes are dead. Returns when the transcript has all that they printed."""
-        self._has_exited = True
+        self.note_exit()
         os.close(self.writing)
         await asyncio.wait([self._ended], timeout=_LAST_OUTPUT_WAIT_S)
         if not self._ended.done() and self._is_hung_up():  # otherwise a process that left the job holds it open

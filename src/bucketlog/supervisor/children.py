@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -55,6 +55,7 @@ async def run_child(
     stop: asyncio.Event | None = None,
     pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
+    on_lingering: Callable[[], None] = lambda: None,
 ) -> Exit:
     """How the command ended, once all of its processes are dead. It does not release the lease.
 
@@ -64,8 +65,9 @@ async def run_child(
 
     Setting `stop` sends SIGTERM and later SIGKILL, or to a frozen command only SIGKILL. The signal that `pass_on`
     gives is just sent. In the `foreground` the command also gets this process's terminal and inherited files.
+    `on_lingering` is called if it exits and leaves processes that have a grace to pass its output on.
     """
-    supervisor = _Supervisor(checkout, holding, argv)
+    supervisor = _Supervisor(checkout, holding, argv, on_lingering)
     try:
         try:
             await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
@@ -77,11 +79,14 @@ async def run_child(
 
 
 class _Supervisor:
-    def __init__(self, checkout: Checkout, holding: HeldLease | Tenure, argv: Sequence[str]) -> None:
+    def __init__(
+        self, checkout: Checkout, holding: HeldLease | Tenure, argv: Sequence[str], on_lingering: Callable[[], None]
+    ) -> None:
         self._checkout = checkout
         self._holding = holding
         self._reported = Signal()
         self._command = SupervisedCommand(argv, self._reported.notify)
+        self._command.on_lingering = on_lingering
         self._path = leases_folder(checkout) / f"deadline-{_latest_lease(holding).grant.token}"
         self._terminal: Terminal | None = None
         try:

@@ -114,6 +114,7 @@ class SupervisedCommand:
         self._exit: Exit | None = None
         self._failure: CannotStart | None = None
         self.on_pause: Callable[[int], None] = lambda _: None
+        self.on_lingering: Callable[[], None] = lambda: None
         self.group: int | None = None
         self.has_expired = False
         self.is_over = False
@@ -202,6 +203,9 @@ class SupervisedCommand:
                 self.has_expired = True
             case Report.NOT_STARTED:
                 self._failure = CannotExecute(self._argv[0], values[0], os.fsdecode(values[1]))
+            case Report.LINGERING:
+                self.on_lingering()
+                self.order(Order.WRAP_UP)
             case Report.EXITED:
                 self._exit = Exit(*values)
 

@@ -81,6 +81,7 @@ class _Command:
         self._has_expired = False
         self._was_signalled = False
         self._is_ending = False
+        self._has_lingered = False
         self._end_at = _NEVER
         self._exit: Exit | None = None
         self._has_children = True
@@ -144,8 +145,18 @@ class _Command:
         """A shell dies of a signal at once, but what it started has a grace to clean up. A filter has it to finish."""
         if self._state is not _CommandState.RUNNING:
             return False
+        if self._was_signalled:
+            self._wrap_up()
+            return self.has_survivors()
+        if not (self.has_survivors() and self._family.may_hold_output()):
+            return False
+        if not self._has_lingered:
+            self._has_lingered = True
+            self._report(Report.LINGERING)
+        return True
+
+    def _wrap_up(self) -> None:
         self._end_at = min(self._end_at, self._now() + GRACE_S)
-        return self.has_survivors() and (self._was_signalled or self._family.may_hold_output())
 
     def _read(self, holder: socket.socket) -> None:
         data = b""
@@ -159,6 +170,8 @@ class _Command:
                 self._pass_on(values[0])
             elif kind == Order.END:
                 self._end(values[0])
+            elif kind == Order.WRAP_UP:
+                self._wrap_up()
         if not data:
             self._holder = None
             self._end(_ORPHAN_GRACE_S)

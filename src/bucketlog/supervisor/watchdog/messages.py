@@ -15,6 +15,7 @@ class Order(IntEnum):
     TIMES = 2  # a `Times`. The first that shows time left lets the command start.
     SIGNAL = 3  # a signal to pass on
     END = 4  # the seconds between SIGTERM and SIGKILL
+    WRAP_UP = 5  # the answer to LINGERING, which starts the grace: a paused holder reads no output
 
 
 class Report(IntEnum):
@@ -23,6 +24,7 @@ class Report(IntEnum):
     EXPIRED = 3  # `warn_at` has come, and no later times will count
     NOT_STARTED = 4  # an errno, and the file that it is about
     EXITED = 5  # an `Exit`, once every process is gone
+    LINGERING = 6  # the first process has exited, and others may have output to pass on
 
 
 class Launch(NamedTuple):
