@@ -61,6 +61,16 @@ def test_an_endpoint_that_is_named_is_never_ignored():
     assert bucket.at("s3://b/backup", ONE).endpoint == ONE
 
 
+@pytest.mark.parametrize(
+    "setting, name", [("", ONE), (f"endpoint_url = {OTHER}", OTHER), ("ignore_configured_endpoint_urls = true", "")]
+)
+@pytest.mark.parametrize("variable", ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
+def test_a_profile_changes_the_server_only_if_it_says_so(variable, setting, name, tmp_path):
+    (tmp_path / "config").write_text(f"[profile other]\nregion = us-east-1\n{setting}\n")
+    environ = {"HOME": str(tmp_path), "AWS_CONFIG_FILE": str(tmp_path / "config"), variable: ONE}
+    assert S3Bucket("s3://b/p", Environment(), environ).at("s3://b/backup", profile="other").endpoint == name
+
+
 def test_a_copy_that_the_same_profile_leads_to_takes_no_write(store, offsite, url, aws, tmp_path, monkeypatch):
     forget_endpoint(monkeypatch)
     (aws / "config").write_text(through_services(store.endpoint))

@@ -3,7 +3,10 @@
 import asyncio
 import select
 import socket
+import subprocess
+import sys
 import threading
+import uuid
 from contextlib import suppress
 
 import pytest
@@ -82,23 +85,24 @@ async def test_after_a_change_of_network_the_idle_connections_are_not_all_tried(
 
 
 @pytest.fixture
-async def named(open_bucket):
-    """A bucket at a name that `look_up` gives loopback addresses for."""
+def named(open_bucket, monkeypatch):
+    """A bucket at a new name, which `look_up` gives loopback addresses for."""
+    name, for_numbers = f"{uuid.uuid4().hex}.invalid", socket.getaddrinfo
 
     def start(look_up):
-        async def getaddrinfo(host, port, **options):
-            if host != b"store.invalid":  # uvloop asks about numbers too
-                return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-            return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", address) for address in await look_up()]
+        def getaddrinfo(host, port, *_, flags=0, **__):
+            if host != name.encode() or flags & socket.AI_NUMERICHOST:
+                return for_numbers(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+            return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", address) for address in look_up()]
 
-        asyncio.get_running_loop().getaddrinfo = getaddrinfo  # the loop ends with the test
-        return open_bucket("s3://b", KEYS | {"AWS_ENDPOINT_URL": "http://store.invalid"})
+        monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
+        return open_bucket("s3://b", KEYS | {"AWS_ENDPOINT_URL": f"http://{name}"})
 
     return start
 
 
 def addresses(*found):
-    return lambda: asyncio.sleep(0, found)
+    return lambda: found
 
 
 async def test_a_silent_first_address_is_passed_over(serve, named):
@@ -115,11 +119,11 @@ async def test_a_failing_address_is_left_for_the_next(serve, named, answer):
 
 
 async def test_a_slow_resolver_is_waited_for_once(serve, named):
-    server, resolved, lookups = serve(reply(etag='"e"', connection="close")), asyncio.Event(), []
+    server, resolved, lookups = serve(reply(etag='"e"', connection="close")), threading.Event(), []
 
-    async def look_up():
-        lookups.append(resolved if not lookups else asyncio.Event())  # only the first ever ends
-        await lookups[-1].wait()
+    def look_up():
+        lookups.append(resolved if not lookups else threading.Event())  # only the first ever ends
+        lookups[-1].wait()
         return [server.server_address]
 
     bucket = named(look_up)
@@ -128,6 +132,38 @@ async def test_a_slow_resolver_is_waited_for_once(serve, named):
     resolved.set()
     for _ in range(3):
         assert isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+async def test_a_twin_needs_no_resolver_for_a_name_that_the_process_has_looked_up(serve, named):
+    answers = [[serve(OK).server_address]]
+
+    def look_up():
+        if not answers:
+            raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+        return answers.pop()
+
+    twin = (bucket := named(look_up)).twin()
+    assert isinstance(await bucket.get("k", **WAIT), Fetched)
+    assert isinstance(await twin.get("k", **WAIT), Fetched)
+    await twin.close()
+
+
+def test_a_process_ends_while_the_resolver_is_silent():
+    script = """
+import asyncio, socket, threading
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.environment import Environment
+
+def look_up(*_, flags=0, **__):
+    if flags & socket.AI_NUMERICHOST:
+        raise socket.gaierror
+    threading.Event().wait()
+
+socket.getaddrinfo = look_up
+print(asyncio.run(S3Bucket("s3://b", Environment()).get("k", timeout_s=0.2)).code)
+"""
+    environ = KEYS | {"AWS_ENDPOINT_URL": "http://localhost:1", "AWS_CONFIG_FILE": "/dev/null"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environ, timeout=30) == b"Unreachable\n"
 
 
 @pytest.mark.parametrize("variables", [{}, {"AWS_REGION": "us-east-2"}, {"AWS_USE_FIPS_ENDPOINT": "false"}])

@@ -134,7 +134,7 @@ async def test_a_profile_is_read_again_when_its_keys_are_rejected(keyless, aws):
     write("OLD")
     env = Hurried()
     bucket, signing_key = keyless(reject_old, env, AWS_PROFILE="work")
-    assert (await bucket.get("k", **WAIT)).hint is Hint.FAILED
+    assert (await bucket.get("k", **WAIT)).hint is Hint.DENIED
     write("NEW")
     env.skipped_s = 10
     async with asyncio.timeout(60):

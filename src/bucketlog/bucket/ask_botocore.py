@@ -66,6 +66,7 @@ def look_up(
     try:
         return found | (_keys(session, were_rejected, identity) if wants_keys else {})
     except Exception as error:
+        found["source"] = error.kwargs["provider"] if isinstance(error, exceptions.CredentialRetrievalError) else ""
         return found | {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
 
 

@@ -14,7 +14,7 @@ from datetime import datetime
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from bucketlog.bucket.identity import identity_digest
 from bucketlog.bucket.interface import Hint, Unknown
@@ -35,6 +35,7 @@ LOOKUP_TIMEOUT_S = 60.0
 LOOKUP_GAP_S = 2.0  # the least time between two look-ups
 
 _LEAST_RECALLED_LIFE_S = 300.0
+_LASTING_DENIAL_S = 15.0  # a missing object may be denied too, and a look-up may ask for a code
 _RECALLED = "cache"
 _PROGRAM = "custom-process"  # it may go by anything, so its keys serve no other process
 
@@ -77,6 +78,21 @@ class _ProgramKeys(msgspec.Struct, rename="pascal"):
     expiration: str | None = None
 
 
+class _Held(msgspec.Struct, frozen=True):
+    credentials: Credentials
+    identity: str | None  # by which they were found. None if a program gave them
+    expires_at: float
+    refresh_at: float
+    may_be_cached: bool
+
+
+class _Shared(msgspec.Struct):
+    """Between twins, on any thread."""
+
+    newest: _Held | None = None
+    have_worked: bool = False
+
+
 class Resolver:
     """Holds the settings and the keys. It looks the keys up again before they expire, or once they are rejected."""
 
@@ -90,20 +106,24 @@ class Resolver:
         self._held = None if NAMED_PROFILE in environ else _from_variables(environ)
         self.renewable = self._held is None
         self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
-        self._were_rejected = False
+        self._were_rejected = self._may_be_cached = False
+        self._shared = _Shared()
+        self._taken: _Held | None = None
+        self._denied_since, self._compared_at = math.inf, -math.inf
         self._failure = Unknown(Hint.UNSENT, "still waiting for AWS credentials")
         self._looked_up_at = self._refresh_at = -math.inf
         self._expires_at = math.inf
         self._lookup: asyncio.Task[None] | None = None
 
     def twin(self, unix_time: Callable[[], float]) -> "Resolver":
-        """For another event loop. It starts with these keys, and refreshes them by itself."""
+        """For another event loop. Each refreshes keys by itself, and takes any that the other has found since."""
         twin = copy.copy(self)
         twin._unix_time, twin._lookup = unix_time, None
         return twin
 
     async def get(self, timeout_s: float) -> tuple[Settings, Credentials] | Unknown:
         """Waits only when there are no settings or valid keys: a refresh runs beside the requests."""
+        self._take_newest()
         self._refresh_if_due()
         if self._env.now() >= self._expires_at:
             self._held = None
@@ -113,6 +133,7 @@ class Resolver:
 
     def has_current_keys(self) -> bool:
         """False if a new process might get another's, as after a new login. They are then looked up again."""
+        self._take_newest()
         if not self.renewable or self._identity == (identity := identity_digest(self._environ)) != "":
             return True
         if identity and self._identity is not None:
@@ -120,16 +141,36 @@ class Resolver:
             self._refresh_if_due()
         return False
 
+    @property
+    def may_be_renewed(self) -> bool:
+        """Keys that have never worked are not waited for."""
+        return self.renewable and self._shared.have_worked
+
+    def accepted(self) -> None:
+        self._shared.have_worked, self._denied_since = True, math.inf
+
     def rejected(self) -> None:
         """The bucket refused the keys: their source may have newer ones."""
         if self.renewable:
             self._were_rejected = True
             self._refresh_at = min(self._refresh_at, self._looked_up_at + LOOKUP_GAP_S)
+            if self._may_be_cached:
+                self._ask_the_source()
 
     def denied(self) -> None:
-        """The keys lack a right. If an earlier command found them, the role may have been changed or revoked since."""
-        if self.renewable and self._looked_up_at == -math.inf:
-            self._refresh_at = -math.inf
+        """The keys lack a right. They may have been revoked since they were found, or the login changed."""
+        if not self.renewable:
+            return
+        now = self._env.now()
+        self._denied_since = min(self._denied_since, now)
+        if self._looked_up_at == -math.inf and self._may_be_cached:
+            self._ask_the_source()
+        elif now - self._denied_since > _LASTING_DENIAL_S:
+            self._denied_since = now
+            self.rejected()
+        elif now - self._compared_at > LOOKUP_GAP_S:
+            self._compared_at = now
+            self.has_current_keys()
 
     def move_to(self, region: str) -> None:
         """The bucket has said where it is."""
@@ -139,12 +180,26 @@ class Resolver:
     async def close(self) -> None:
         await stop(self._lookup)
 
+    def _ask_the_source(self) -> None:
+        """Requests wait for it if the keys have never worked, since more refusals would end a command first."""
+        self._refresh_at = -math.inf
+        if not self._shared.have_worked:
+            self._held = None
+
+    def _take_newest(self) -> None:
+        if (held := self._shared.newest) is not self._taken and held and self.settings:
+            self._take(held)
+
+    def _take(self, held: _Held) -> None:
+        self._taken, self._were_rejected = held, False
+        self._held, self._identity, self._expires_at, self._refresh_at, self._may_be_cached = astuple(held)
+
     def _refresh_if_due(self) -> None:
         if self._env.now() >= self._refresh_at and self._lookup is None:
             self._lookup = asyncio.create_task(self._refresh())
 
     async def _refresh(self) -> None:
-        region, identity = self._named_region, identity_digest(self._environ)
+        region, identity, is_afresh = self._named_region, identity_digest(self._environ), self._were_rejected
         try:
             found = await self._look_up(identity)
             if found.route and region == self._named_region:
@@ -157,13 +212,17 @@ class Resolver:
         if found.source != _RECALLED:  # if those are rejected, the source is asked at once
             self._looked_up_at = now
         if found.credentials is not None:
-            self._held, self._were_rejected = found.credentials, False
-            self._identity = None if found.source == _PROGRAM else identity
             # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
             life_s = found.credentials.expires - self._unix_time()
-            self._expires_at = now + life_s if life_s > 0 else math.inf
+            life_s = life_s if life_s > 0 else math.inf
+            found_by = None if found.source == _PROGRAM else identity
+            may_be_cached = found.source not in ("", _PROGRAM) and not is_afresh
+            held = _Held(found.credentials, found_by, now + life_s, now + max(life_s / 2, LOOKUP_GAP_S), may_be_cached)
+            self._take(held)
+            self._shared.newest = held
         if found.problem:
-            self._failure = Unknown(Hint.UNSENT if found.is_transient else Hint.DENIED, found.problem, code=found.code)
+            may_pass = found.is_transient and (found.source != _PROGRAM or self._shared.have_worked)
+            self._failure = Unknown(Hint.UNSENT if may_pass else Hint.DENIED, found.problem, code=found.code)
         wait_s = (self._expires_at - now) / 2 if self.settings and self._held else 0
         self._refresh_at = now + max(wait_s, LOOKUP_GAP_S)
 
@@ -219,7 +278,7 @@ class Resolver:
             return _Found(Credentials(keys.access_key_id, keys.secret_access_key, keys.session_token or "", expires))
         except (OSError, subprocess.SubprocessError, ValueError) as error:
             problem = "no AWS credentials: the custom-process provider failed; `aws sts get-caller-identity` shows why"
-            return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError))
+            return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError), source=_PROGRAM)
 
     async def _output_of(self, command: list[str], environ: Mapping[str, str], stderr: int | None = None) -> bytes:
         stdin = None if os.isatty(0) else subprocess.DEVNULL  # a source may ask for a code, but not eat piped records

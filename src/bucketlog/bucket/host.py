@@ -5,8 +5,10 @@ import errno
 import os
 import socket
 import ssl
+import threading
 from asyncio.staggered import staggered_race
 from collections.abc import Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache, partial
 from importlib.util import find_spec
@@ -21,13 +23,14 @@ _Address = tuple[Any, ...]  # an entry of `getaddrinfo`
 
 _HEAD_START_S = 0.25  # that each address has over the next, and that a new look-up has over the last one's answer
 
+_last_found: dict[tuple[bytes, int], list[_Address]] = {}  # on any loop, since renewals have their own
+
 
 class Host:
     """The addresses of one name. Neither a slow resolver nor a silent address holds up a connection for long."""
 
     def __init__(self, name: str, port: int) -> None:
         self._query = name.encode(), port
-        self._addresses: list[_Address] = []
         self._avoided: list[str] = []  # the latest to fail is last
         self._lookup: asyncio.Task[None] | None = None
 
@@ -55,6 +58,8 @@ class Host:
             connected[sock] = address[4][0]
             return sock
 
+        if early:
+            _last_found[self._query] = _by_turns(early[1])
         # The loop's own form of this race would wait for a look-up each time, and uvloop has none.
         try:
             first, *others = _by_turns(early[1]) if early else await self._ranked()
@@ -74,15 +79,25 @@ class Host:
             self._lookup = asyncio.create_task(self._look_up())  # it outlives a request that it is too slow for
             self._lookup.add_done_callback(retrieve_failure)
         lookup = self._lookup
-        await asyncio.wait([lookup], timeout=_HEAD_START_S if self._addresses else None)
-        if not self._addresses:
+        await asyncio.wait([lookup], timeout=_HEAD_START_S if self._query in _last_found else None)
+        if self._query not in _last_found:
             lookup.result()
         rank = {ip: place for place, ip in enumerate(self._avoided, 1)}
-        return sorted(self._addresses, key=lambda address: rank.get(address[4][0], 0))
+        return sorted(_last_found[self._query], key=lambda address: rank.get(address[4][0], 0))
 
     async def _look_up(self) -> None:
-        found = await asyncio.get_running_loop().getaddrinfo(*self._query, type=socket.SOCK_STREAM)
-        self._addresses = _by_turns(found)
+        """On a thread that nothing waits for at exit, since a silent resolver cannot be interrupted."""
+        found = Future[Sequence[_Address]]()
+        found.set_running_or_notify_cancel()
+
+        def ask() -> None:
+            try:
+                found.set_result(socket.getaddrinfo(*self._query, type=socket.SOCK_STREAM))
+            except Exception as error:
+                found.set_exception(error)
+
+        threading.Thread(target=ask, name="bucketlog look-up", daemon=True).start()
+        _last_found[self._query] = _by_turns(await asyncio.wrap_future(found))
 
 
 def _by_turns(found: Sequence[_Address]) -> list[_Address]:

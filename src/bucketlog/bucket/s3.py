@@ -100,7 +100,7 @@ class S3Bucket:
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "S3Bucket":
         if (url, endpoint, profile) == (self.url, None, None):
             return self.twin()
-        environ = dict(self._environ) if profile is None else with_profile(self._environ, profile)
+        environ = dict(self._environ) if profile is None else with_profile(self._environ, profile, endpoint is None)
         if endpoint is not None:
             parse_endpoint(endpoint, "The endpoint")
             environ |= {"AWS_ENDPOINT_URL_S3": endpoint, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false"}
@@ -257,6 +257,8 @@ class S3Bucket:
             self._detour = None
             return reply
         answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *resolved, key_path)
+        if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
+            self._resolver.accepted()
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer
@@ -266,7 +268,7 @@ class S3Bucket:
         refusal = replies.read_refusal(reply, credentials.redact(reply.body.decode(errors="replace")))
         if refusal.code in replies.BAD_KEY_CODES:
             self._resolver.rejected()
-            if refusal.code == "ExpiredToken" and self._resolver.renewable:
+            if refusal.code == "ExpiredToken" and self._resolver.may_be_renewed:
                 return replace(refusal, hint=Hint.FAILED)
         if refusal.code == "AccessDenied":
             self._resolver.denied()

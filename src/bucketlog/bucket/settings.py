@@ -88,10 +88,16 @@ def parse_location(url: str) -> Location:
     return Location(bucket, f"{prefix}/" if prefix else "")
 
 
-def with_profile(environ: Mapping[str, str], profile: str) -> dict[str, str]:
-    """The keys in variables stay, since the profile may name them as its source."""
+def with_profile(environ: Mapping[str, str], profile: str, keeps_server: bool) -> dict[str, str]:
+    """The keys in variables stay, since the profile may name them as its source.
+
+    With `keeps_server`, so does the server unless the profile names one: its silence must not send a store to AWS.
+    """
     kept = {name: value for name, value in environ.items() if not re.fullmatch(_BEATS_A_PROFILE, name)}
-    return kept | {"AWS_PROFILE": profile, NAMED_PROFILE: profile}
+    kept |= {"AWS_PROFILE": profile, NAMED_PROFILE: profile}
+    if keeps_server and custom_endpoint(kept) is None:
+        kept |= {name: value for name, value in environ.items() if name.startswith("AWS_ENDPOINT_URL")}
+    return kept
 
 
 def plain_settings(environ: Mapping[str, str], bucket: str, region: str | None) -> Settings | None:

@@ -1,0 +1,134 @@
+"""Keys that the bucket refuses, or that another loop has renewed. Every source is a file or a loopback mock."""
+
+import asyncio
+import json
+import shlex
+import threading
+
+import pytest
+from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
+from bucket.scripted_server import refusal, reply
+
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog.environment import Environment
+
+WAIT = {"timeout_s": 60}
+
+
+class Hurried(Environment):
+    skipped_s = 0.0
+
+    def now(self):
+        return super().now() + self.skipped_s
+
+
+@pytest.fixture
+def env():
+    return Hurried()
+
+
+@pytest.fixture
+def refused():
+    """The reply to each key id that the bucket refuses."""
+    return {}
+
+
+@pytest.fixture
+def start(keyless, serve, open_bucket, env, refused, monkeypatch):
+    """Gives the bucket of a new process."""
+
+    def answer(request):
+        return refused.get(request.headers["authorization"].split("=")[1].split("/")[0]) or reply(etag='"e"')
+
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", serve(answer).endpoint)
+    return lambda: open_bucket("s3://b/p", env=env)
+
+
+def issue(aws, key_id, life_s=3600, other_setting=""):
+    """Through a `credential_process`, which fails while the file `keys` is missing."""
+    keys = {"Version": 1, "AccessKeyId": key_id, "SecretAccessKey": "hunter2", "Expiration": in_seconds(life_s)}
+    (aws / "keys").write_text(json.dumps(keys))
+    command = f"sh -c {shlex.quote(f'echo >> {aws}/runs; cat {aws}/keys')}"
+    (aws / "config").write_text(f"[default]\ncredential_process = {command}\n{other_setting}\n")
+
+
+async def works(bucket):
+    return isinstance(await bucket.get("k", **WAIT), Fetched)
+
+
+@pytest.mark.parametrize("source", [log_in, issue])
+async def test_new_keys_replace_those_that_are_denied(start, aws, env, refused, source):
+    source(aws, "old")
+    bucket = start()
+    assert await works(bucket)
+    source(aws, "new")
+    refused["old"] = refusal(403, "AccessDenied")
+    async with asyncio.timeout(20):
+        while not await works(bucket):
+            env.skipped_s = min(60, env.skipped_s + 1)  # far short of half their life
+
+
+async def test_denials_between_answers_do_not_trouble_the_source(start, aws, env, refused):
+    issue(aws, "key")
+    bucket = start()
+    for _ in range(30):
+        assert await works(bucket)
+        refused["key"] = refusal(403, "AccessDenied")  # as for a missing object
+        assert not await works(bucket)
+        refused.clear()
+        env.skipped_s += 20
+    assert (aws / "runs").read_text() == "\n"
+
+
+async def test_a_twin_signs_with_keys_that_were_found_since_it_was_made(start, aws, env):
+    issue(aws, "first", life_s=100)
+    bucket = start()
+    assert await works(bucket)
+    twin = bucket.twin()
+    issue(aws, "second")
+    env.skipped_s = 200
+    assert await works(bucket)
+    (aws / "keys").unlink()
+    assert await works(twin)
+    await twin.close()
+
+
+async def test_rejected_keys_from_a_cache_are_not_tried_again_while_a_slow_source_answers(
+    start, aws, sts, refused, monkeypatch
+):
+    def grant_slowly(request):
+        may_answer.wait(60)
+        return grant_role(request).replace(b">role<", b">anew<")
+
+    (aws / "token").write_text("identity")
+    (aws / "config").write_text(f"[default]\nrole_arn = {ROLE}\nweb_identity_token_file = {aws}/token\n")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_STS", sts.endpoint)
+    assert await works(start())
+    may_answer, sts.answer, refused["role"] = threading.Event(), grant_slowly, refusal(403, "InvalidAccessKeyId")
+    bucket = start()
+    assert (await bucket.get("k", **WAIT)).hint is Hint.DENIED
+    waiting = await bucket.get("k", timeout_s=0.1)
+    may_answer.set()
+    assert waiting.hint is Hint.UNSENT  # a denial would be believed, and end the command
+    assert await works(bucket) and await works(start())
+
+
+@pytest.mark.parametrize(("have_worked", "hint"), [(False, Hint.DENIED), (True, Hint.FAILED)])
+async def test_expired_keys_are_waited_out_only_if_they_have_worked(start, aws, refused, have_worked, hint):
+    log_in(aws, "key")
+    bucket = start()
+    assert not have_worked or await works(bucket)
+    refused["key"] = refusal(400, "ExpiredToken")
+    assert [(await bucket.get("k", **WAIT)).hint for _ in range(3)] == [hint] * 3
+
+
+@pytest.mark.parametrize("other_setting", ["", "max_attempts = 3"], ids=["directly", "by botocore"])
+@pytest.mark.parametrize(("has_worked", "hint"), [(False, Hint.DENIED), (True, Hint.UNSENT)])
+async def test_a_failing_program_is_waited_out_only_if_it_has_worked(start, aws, env, has_worked, hint, other_setting):
+    issue(aws, "key", other_setting=other_setting)
+    bucket = start()
+    assert not has_worked or await works(bucket)
+    (aws / "keys").unlink()
+    env.skipped_s = 4000
+    answer = await bucket.get("k", **WAIT)
+    assert isinstance(answer, Unknown) and (answer.hint, answer.code) == (hint, "NoCredentials")
