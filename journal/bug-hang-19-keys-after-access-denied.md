@@ -1,13 +1,18 @@
-# hang-19: keys after access denied
+# hang-19: a runner kept keys that were denied
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: A running process keeps keys that get `AccessDenied`, though the credentials file has new ones.
+Showed: A running process kept keys that got `AccessDenied`, though the credentials file had new ones, and ran nothing.
 
-Cause: `bucket/s3.py` looks keys up again only for the codes that name a bad key.
+Cause: Keys were looked up again only for the codes that name a bad key.
 
-No fix has been made. Meanwhile: Restart it.
+Fix: After a denial they are looked up again if the settings or a login have changed, and in any case once every request
+has been denied for 15 s. Not at every denial, since a narrow policy denies missing objects, and a look-up may ask for a
+code.
 
-Test: `test_an_open_database_picks_up_new_keys_when_the_old_are_denied`, in `tests/known_issues/`, expected to fail.
+Cost: While requests are denied, the AWS files are read at most every 2 s.
+
+Test: `test_new_keys_replace_those_that_are_denied` and `test_denials_between_answers_do_not_trouble_the_source`, in
+`tests/bucket/test_s3_stale_keys.py`.

@@ -1,14 +1,16 @@
-# other-09: resolver fails
+# other-09: a lease was lost to a DNS failure while reads worked
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: If DNS fails before a process's first renewal, it loses its lease, though its reads work.
+Showed: If DNS failed before a process's first renewal, it lost its lease.
 
-Cause: Renewals have their own client, and `twin` in `bucket/s3.py` does not give it the addresses that are already
-known.
+Cause: Renewals have their own client, which did not know the addresses that the process had found.
 
-No fix has been made. Meanwhile: Use a caching resolver.
+Fix: A name's last addresses are kept for the whole process, in `bucket/host.py`.
 
-Test: `test_a_lease_outlasts_a_resolver_that_fails`, in `tests/known_issues/`, expected to fail.
+Cost: none known.
+
+Test: `test_a_twin_needs_no_resolver_for_a_name_that_the_process_has_looked_up`, in
+`tests/bucket/test_s3_connections.py`.

@@ -1,14 +1,15 @@
-# other-10: stale keys for renewals
+# other-10: a lease was lost for stale keys while the process's writes worked
 
-State: open
+State: fixed
 
 Found by: the `leads` tester, a model.
 
-Showed: If the source of temporary keys is down, a new lease can be lost though the process has valid keys.
+Showed: With the source of temporary keys down, a new lease was never renewed, though the process had valid keys.
 
-Cause: Renewals have their own copy of the keys, in `bucket/credentials.py`, which is not refreshed while no lease is
-held.
+Cause: Renewals have their own copy of the keys, which was not refreshed while no lease was held.
 
-No fix has been made. Meanwhile: Take the lease again once the source is back.
+Fix: Each copy takes the newest keys that any of them has found.
 
-Test: `test_a_holder_renews_with_the_keys_that_its_process_has`, in `tests/known_issues/`, expected to fail.
+Cost: none known.
+
+Test: `test_a_twin_signs_with_keys_that_were_found_since_it_was_made`, in `tests/bucket/test_s3_stale_keys.py`.

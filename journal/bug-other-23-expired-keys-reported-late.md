@@ -1,14 +1,17 @@
-# other-23: expired keys reported late
+# other-23: expired keys took the whole timeout to be reported
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: Expired keys in a file, or a failing `credential_process`, are reported only at the timeout.
+Showed: Expired keys in a file, or a failing `credential_process`, were reported after 40 s of a 40 s timeout.
 
-Cause: `bucket/s3.py` and `bucket/credentials.py` treat both as failures that may pass, even if the keys have never
-worked.
+Cause: Both counted as failures that may pass, even if no key had ever worked.
 
-No fix has been made. Meanwhile: Check with `aws sts get-caller-identity`.
+Fix: They count as denials until the bucket has accepted a request of this process. A source that cannot be reached over
+the network is still tried until the timeout.
 
-Test: `test_expired_keys_are_reported_before_the_timeout`, in `tests/known_issues/`, expected to fail.
+Cost: A command no longer outwaits a `credential_process` that fails for its first seconds.
+
+Test: `test_expired_keys_are_waited_out_only_if_they_have_worked` and
+`test_a_failing_program_is_waited_out_only_if_it_has_worked`, in `tests/bucket/test_s3_stale_keys.py`.

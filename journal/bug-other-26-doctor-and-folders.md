@@ -1,13 +1,15 @@
-# other-26: doctor and folders
+# other-26: `doctor` passed a policy under which jobs' output was lost
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: `doctor` passes a policy that denies `output/` or `runners/`, so shared output is lost.
+Showed: With the first release's policy, which lacks `output/` and `runners/`, every check was ok.
 
-Cause: `bucket/doctor.py` does not try to write under those folders.
+Cause: `doctor` wrote only under `probe/`.
 
-No fix has been made. Meanwhile: Compare yours with [the policies](../docs/storage.md).
+Fix: It writes and deletes one object in each folder that a writer needs.
 
-Test: `test_doctor_notices_a_policy_that_denies_shared_output`, in `tests/known_issues/`, expected to fail.
+Cost: Twelve more requests.
+
+Test: `test_a_policy_that_lacks_a_folder`, in `tests/bucket/test_s3_diagnosis.py`.

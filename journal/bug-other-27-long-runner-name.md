@@ -1,13 +1,15 @@
-# other-27: long runner name
+# other-27: on MinIO, a runner with a long name was shown as silent
 
-State: open
+State: fixed
 
 Found by: the `connector` tester, a model.
 
-Showed: On MinIO, a runner with a long author's name is shown as silent.
+Showed: A live runner whose author's name had 150 bytes never answered a roll call.
 
-Cause: `jobs/roll_call.py` puts the answer in an object's name, and MinIO limits each part of a name to 255 bytes.
+Cause: The answer is an object's name, and MinIO limits each part of a name to 255 bytes.
 
-No fix has been made. Meanwhile: Keep the name under 60 bytes.
+Fix: A longer answer is the body of an object that is named by its hash.
 
-Test: `test_a_runner_with_a_long_name_answers_on_minio`, in `tests/known_issues/`, expected to fail.
+Cost: One read for each such runner, and an addition to the format.
+
+Test: `tests/jobs/test_long_runner_names.py`.

@@ -114,3 +114,11 @@ async def test_a_versioned_bucket_needs_a_rule_that_covers_the_store(store, url,
     store.set_bucket_config("versioning", VERSIONED)
     store.set_bucket_config("lifecycle", lifecycle)
     assert list(await problems(url)) == expected
+
+
+@pytest.mark.parametrize("folder", ["lineages", "inbox", "leases", "census", "output", "runners"])
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+async def test_a_policy_that_lacks_a_folder(store, url, folder, method):
+    store.set_faults([Fault("denied", method=method, prefix=f"{url}/{folder}/")])
+    found = await problems(url)
+    assert list(found) == ["error folders"] and f" {folder}/" in found["error folders"]

@@ -252,9 +252,14 @@ class BucketClient:
     def headway(self, other_gains: Callable[[], int] = int) -> Headway:
         return Headway(lambda: self.bucket.traffic, lambda: self.progress + other_gains())
 
+    @property
+    def request_timeout_s(self) -> float:
+        """For one small request."""
+        return min(REQUEST_TIMEOUT_S, max(_LAST_TIMEOUT_S, self.patience_s))
+
     def _timeout_s(self, action: Action) -> float:
         """It is longer for as long as answers are slow."""
-        return max(REQUEST_TIMEOUT_S, min(self.patience_s, 2 * self._last_took_s.get(action, 0)))
+        return max(self.request_timeout_s, min(self.patience_s, 2 * self._last_took_s.get(action, 0)))
 
     async def _timed(self, action: Action, request: Callable[[float], Awaitable[T]], timeout_s: float) -> T:
         began_at = self.env.now()
@@ -266,9 +271,9 @@ class BucketClient:
         timed = partial(self._timed, action, request)
         return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s)
 
-    async def get(self, key: str, timeout_s: float = REQUEST_TIMEOUT_S) -> Fetched | Unknown:
+    async def get(self, key: str, timeout_s: float | None = None) -> Fetched | Unknown:
         """One try at a whole object."""
-        reply = await self.bucket.get(key, timeout_s=timeout_s)
+        reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s)
         return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:

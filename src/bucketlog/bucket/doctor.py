@@ -1,9 +1,11 @@
 """The checks behind `bucketlog doctor`: what is wrong between this machine and the bucket, and what to do."""
 
+import asyncio
 import enum
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
+from itertools import compress
 from typing import TypeVar
 from xml.etree.ElementTree import Element
 
@@ -21,7 +23,7 @@ from bucketlog.bucket.settings import Endpoint, parse_location
 from bucketlog.bucket.traits import KMS, SSE_HEADER, SSE_KINDS, TRAITS, Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, JoinRefused, Unavailable
-from bucketlog.protocol.names import ANCHOR
+from bucketlog.protocol.names import ANCHOR, HEARTBEATS, INBOX, LINEAGES, OUTPUTS
 
 T = TypeVar("T")
 
@@ -29,6 +31,7 @@ NOTABLE_SKEW_S = 60.0
 _FIRST_CONTACT_S = 10.0
 _SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
 _WRITE_WAS_ALLOWED = 412, 501  # an earlier try landed; the probe explains a 501
+_FOLDERS = LINEAGES, INBOX, HEARTBEATS, "census/", OUTPUTS, "runners/"
 _MOST_OLD_VERSIONS_DAYS = 7
 _NO_HEAD = "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
 _OLD_VERSIONS = "Every commit leaves a version of `head`, and millions of versions throttle a bucket."
@@ -76,7 +79,7 @@ class Diagnosis(Struct, frozen=True):
 async def diagnose(
     url: str, env: Environment, timeout_s: float, environ: Mapping[str, str] | None = None
 ) -> list[Diagnosis]:
-    """Raises only for a malformed URL. Writes only under `probe/`."""
+    """Raises only for a malformed URL. Writes only objects with `probe/` in their names."""
     parse_location(url)
     try:
         bucket = S3Bucket(url, env, environ)
@@ -177,7 +180,20 @@ class _Examination:
             yield _missing_permission("delete", "s3:DeleteObject", deleted)
         else:
             yield Diagnosis("write", Severity.OK, "The credentials may write and delete.")
+            # At a new place, an object under lineages/ would pass for the remains of a store.
+            folders = [folder for folder in _FOLDERS if folder != LINEAGES or not is_new]
+            denied = await asyncio.gather(*(self._is_denied(folder + key) for folder in folders))
+            if any(denied):
+                summary = f"The credentials may not write and delete under {', '.join(compress(folders, denied))}"
+                advice = f"Allow s3:PutObject and s3:DeleteObject there. {_SEE_POLICIES}"
+                yield Diagnosis("folders", Severity.ERROR, summary, advice)
         yield await self._conditions(is_new)
+
+    async def _is_denied(self, key: str) -> bool:
+        put = partial(self._bucket.put, key, b"doctor", replaces=CREATE)
+        written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
+        deleted = await self._ask(Action.PROBE, lambda s: self._bucket.delete([key], timeout_s=s))
+        return any(isinstance(answer, Unknown) and _is_forbidden(answer) for answer in (written, deleted))
 
     async def _conditions(self, is_new: bool) -> Diagnosis:
         before = self._bucket.traits.known

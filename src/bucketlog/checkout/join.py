@@ -168,7 +168,7 @@ async def _bucket_position(client: BucketClient) -> Position:
 
 
 async def _try_position(client: BucketClient, follows: bool = False) -> Position | Unknown:
-    reply = await client.bucket.get(names.HEAD, length=FORWARD_BYTES, timeout_s=REQUEST_TIMEOUT_S)
+    reply = await client.bucket.get(names.HEAD, length=FORWARD_BYTES, timeout_s=client.request_timeout_s)
     if isinstance(reply, Unknown):
         return reply
     try:

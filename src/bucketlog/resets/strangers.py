@@ -9,7 +9,7 @@ from bucketlog.resets.standing import occupied
 
 _FIXED_KEYS = names.HEAD, TRAITS, names.TRAIL, names.ANCHOR, names.BELL, names.SPOT_CHECK
 # Nothing is deleted by this pattern, so it need not be exact.
-_PASSING_KEYS = re.compile(r"probe/[0-9a-f]{24}.*|leases/watchers|census/[0-9]{12}-.*|runners/[0-9]{15}/.*")
+_PASSING_KEYS = re.compile(r"([a-z]+/)?probe/[0-9a-f]{24}.*|leases/watchers|census/[0-9]{12}-.*|runners/[0-9]{15}/.*")
 
 
 async def require_no_strangers(client: BucketClient) -> None:
