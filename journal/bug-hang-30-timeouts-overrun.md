@@ -1,6 +1,6 @@
-# hang-30: a short timeout was overrun
+# hang-30: a timeout is overrun at a silent bucket
 
-State: fixed
+State: partly fixed
 
 Found by: the `connector` and `suspects` testers, which are models.
 
@@ -9,10 +9,13 @@ at a silent resolver.
 
 Cause: Their first request had a fixed timeout of 5 s, and the process waited for the look-up's thread before it exited.
 
-Fix: That request's timeout is at most the call's. Names are looked up on a thread that nothing waits for. A last try
-that begins just before a call's timeout may still run for its own few seconds.
+Fix: That request's timeout is at most the call's. Names are looked up on a thread that nothing waits for.
+
+Still open: With a longer timeout, a try that begins just before the end still runs for its 5 s, since `until_answered`
+in `bucket/client.py` does not tell its attempts how much time is left.
 
 Cost: none known.
 
 Test: `tests/bucket/test_short_timeouts.py`, and `test_a_process_ends_while_the_resolver_is_silent` in
-`tests/bucket/test_s3_connections.py`.
+`tests/bucket/test_s3_connections.py`. For the rest, `test_join_keeps_its_timeout_at_a_silent_bucket`, in
+`tests/known_issues/`, expected to fail.

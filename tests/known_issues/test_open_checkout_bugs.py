@@ -45,5 +45,5 @@ async def test_join_keeps_its_timeout_at_a_silent_bucket(world):
     world.bucket.inject("hang", client="b")
     b, began_at = world.machine("b").new_node(), true_time()
     with suppress(Unavailable):
-        await b.run(b.join(timeout=1))
-    expect(true_time() - began_at < 3, f"with a timeout of 1 s it took {true_time() - began_at:.1f} s")
+        await b.run(b.join(timeout=6))
+    expect(true_time() - began_at < 8, f"with a timeout of 6 s it took {true_time() - began_at:.1f} s")

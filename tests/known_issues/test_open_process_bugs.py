@@ -34,18 +34,6 @@ open("started-" + os.environ["BUCKETLOG_JOB_ID"], "w")
 while not os.path.exists("go"):
     pass
 """
-WITH_A_SILENT_RESOLVER = """
-import socket, time
-import bucketlog.cli
-
-def look_up(*_, flags=0, **__):
-    if flags & socket.AI_NUMERICHOST:
-        raise socket.gaierror
-    time.sleep(300)
-
-socket.getaddrinfo = look_up
-bucketlog.cli.main()
-"""
 
 
 @open_bug("hang-16", always_shows=False)
@@ -74,11 +62,3 @@ def test_an_async_job_that_blocks_its_loop_times_out(cli):
         (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\n')
         cli.start("work", "--ttl", "3")
         expect(comes_true(20, lambda: db.jobs.show("x").has_ended), "20 s into a timeout of 1 s, it is still running")
-
-
-@open_bug("hang-30")
-def test_a_command_ends_at_its_timeout_while_the_resolver_is_silent(cli, store, monkeypatch):
-    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://localhost:{store.port}")
-    get = cli.start("get", "k", "--timeout", "1", command=[sys.executable, "-c", WITH_A_SILENT_RESOLVER])
-    expect(comes_true(15, lambda: get.poll() is not None), "it is waiting for the resolver")
-    assert get.returncode == bucketlog.Unavailable.exit_code
