@@ -100,6 +100,7 @@ async def lead(client: Client) -> None:
     client.notice("burst").touch()
     await client.wait_for_notice("rewind")
     await client.insist(lambda: client.rewind(client.role.start.commit + behind // 2))
+    await client.insist(client.db.snapshot)  # or the collection takes one, and drops commits that were not yet read
     await client.insist(lambda: client.read_log(client.role.start.commit))
     collection = await client.insist(lambda: client.db.gc(keep_history=0), errors.Unfinished)
     client.tally("objects collected", collection.objects)
