@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Python's thread pools take no work from then on, and both slow work and the look-up of names used one.
 
-**Fix.** Both start threads of their own. A program's own event loop still looks names up through Python's pool.
+**Fix.** Both start threads of their own.
 
 **Cost.** None known.
 

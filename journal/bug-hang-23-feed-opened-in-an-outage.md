@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Each read awaited the same failed task.
 
-**Fix.** The failure is raised once, so that the gap is not silent. The next read starts the feed afresh.
+**Fix.** The failure is raised once, so that the gap is not silent, and `head` is read again. See also streams-05.
 
 **Cost.** None known.
 

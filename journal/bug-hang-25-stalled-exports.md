@@ -8,8 +8,9 @@ State: fixed
 
 **Cause.** All slow work shared the loop's pool of at most 32 threads.
 
-**Fix.** Each piece of it has a thread of its own.
+**Fix.** Work on a user's file or stream has a thread of its own. A thread for every piece of work was tried first: see
+streams-03.
 
-**Cost.** A thread is started for each piece. Not measured alone.
+**Cost.** None known.
 
 **Test.** `test_stalled_exports_hold_up_no_other_call`.

@@ -11,7 +11,6 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, suppress
-from contextvars import copy_context
 from functools import cache, partial
 from pathlib import Path
 from typing import IO, NamedTuple, TypeVar
@@ -162,7 +161,7 @@ class Environment:
     async def offload(self, work: Callable[[], T]) -> T:
         """Run slow local work without holding up polls and writes."""
         with short_turns():
-            return await asyncio.get_running_loop().run_in_executor(OFFLOADED, copy_context().run, work)
+            return await asyncio.wrap_future(OFFLOADED.submit(work))
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
         threading.Thread(target=work, name=name, daemon=True).start()

@@ -3,48 +3,78 @@
 The standard pool will not do: a few stalled calls fill it, and it takes no work once the main thread has ended.
 """
 
-import asyncio
+import atexit
+import os
 import threading
+from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, wait
+from contextvars import copy_context
+from functools import partial
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
+_MOST_SHARED = 32
 
-class OwnThreads(ThreadPoolExecutor):
-    """Gives each call a thread of its own, which the interpreter waits for at its exit."""
+
+class MayStall(partial[T]):
+    """Work on a user's stream, which gets a thread of its own."""
+
+
+class _Threads:
+    """Each ends when there is no more work."""
 
     def __init__(self) -> None:
-        super().__init__()
-        self._running: set[threading.Thread] = set()
+        self.forget()
 
-    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+    def forget(self) -> None:
+        self._lock = threading.Lock()
+        self._waiting: deque[Callable[[], None]] = deque()
+        self._sharing = 0
+        self._unfinished: set[Future[Any]] = set()
+
+    def submit(self, work: Callable[[], T]) -> Future[T]:
         future = Future[T]()
-
-        def run() -> None:
-            self._running.add(thread := threading.current_thread())
-            try:
-                if future.set_running_or_notify_cancel():
-                    future.set_result(fn(*args, **kwargs))
-            except BaseException as error:
-                future.set_exception(error)
-            finally:
-                self._running.discard(thread)
-
-        threading.Thread(target=run, name="bucketlog work", daemon=False).start()
+        task = partial(copy_context().run, _settle, future, work)
+        with self._lock:
+            if isinstance(work, MayStall):
+                self._start(task)
+            else:
+                if self._sharing < _MOST_SHARED:
+                    self._start(self._serve)
+                    self._sharing += 1
+                self._waiting.append(task)
+        self._unfinished.add(future)
+        future.add_done_callback(self._unfinished.discard)
         return future
 
-    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        for thread in list(self._running) if wait else ():
-            thread.join()
+    def join(self) -> None:
+        """Only for the work that there is now, since a daemon thread may go on asking for more."""
+        wait(list(self._unfinished))
+
+    def _start(self, work: Callable[[], None]) -> None:
+        threading.Thread(target=work, name="bucketlog work", daemon=True).start()
+
+    def _serve(self) -> None:
+        while True:
+            with self._lock:
+                if not self._waiting:
+                    self._sharing -= 1
+                    return
+                task = self._waiting.popleft()
+            task()
+            del task
 
 
-OFFLOADED = OwnThreads()
+def _settle(future: Future[T], work: Callable[[], T]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(work())
+        except BaseException as error:
+            future.set_exception(error)
 
 
-def new_loop() -> asyncio.AbstractEventLoop:
-    """One that can still look up a host's name after the main thread has ended."""
-    loop = asyncio.new_event_loop()
-    loop.set_default_executor(OwnThreads())
-    return loop
+OFFLOADED = _Threads()
+atexit.register(OFFLOADED.join)  # work that was told to stop removes its unfinished files
+os.register_at_fork(after_in_child=OFFLOADED.forget)

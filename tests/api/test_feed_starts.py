@@ -40,6 +40,22 @@ async def test_a_feed_that_could_not_start_says_so_once_and_then_starts():
         assert (await reading).key == "k"
 
 
+@pytest.mark.parametrize("writes_at_s", [29.7, 100])
+@virtual
+async def test_a_feed_opened_in_an_outage_skips_no_write_of_its_own_process_and_fails_none(writes_at_s):
+    with World() as world:
+        a = await world.start("a", max_staleness=0, follow=False)
+        world.bucket.inject("outage")
+        asyncio.get_running_loop().call_later(32, world.bucket.heal)
+        feed = a.db.watch()
+        await asyncio.sleep(writes_at_s)
+        await a.db.put("k", "first")
+        with pytest.raises(Unavailable):
+            await anext(feed)
+        await a.db.put("k", "second")
+        assert (await anext(feed)).value == "first"
+
+
 @pytest.mark.parametrize("count", [1, 70])
 @virtual
 async def test_after_the_last_record_of_an_import_a_feed_stands_at_that_import(count):

@@ -1,5 +1,6 @@
 """What one thread or worker does, or fails to do, hangs no other."""
 
+import asyncio
 import gc
 import os
 import pickle
@@ -12,6 +13,7 @@ import pytest
 from waiting import until
 
 import bucketlog
+from bucketlog.environment import Environment
 from bucketlog.transfer.source import BadLine
 
 
@@ -87,12 +89,47 @@ def work():
         lease.put("large", os.urandom(50_000).hex())
         print("saved")
 
-bucketlog.open().close()
 threading.Thread(target=work).start()
 """
     by_name = {name: value.replace("127.0.0.1", "localhost") for name, value in os.environ.items()}
     done = run(program, tmp_path, by_name)
     assert (done.stdout, done.stderr) == ("saved\n", "")
+
+
+def test_daemon_threads_that_keep_calling_do_not_keep_the_program_alive(db, tmp_path):
+    program = """
+import threading, bucketlog
+db, calls, turns = bucketlog.open(), threading.Semaphore(0), threading.Condition()
+
+class Slow:
+    write = len
+
+    def flush(self):
+        calls.release()
+        with turns:  # so that some call is always under way
+            turns.notify()
+            turns.wait(5)
+
+def export():
+    while True:
+        db.export(Slow())
+
+for _ in range(8):
+    threading.Thread(target=export, daemon=True).start()
+for _ in range(50):
+    calls.acquire()
+"""
+    assert run(program, tmp_path).returncode == 0
+
+
+async def test_a_flood_of_slow_work_shares_a_few_threads():
+    together = threading.Barrier(32)
+
+    def work():
+        together.wait(60)
+        return threading.current_thread()
+
+    assert len(set(await asyncio.gather(*(Environment().offload(work) for _ in range(128))))) == 32
 
 
 def test_an_exit_from_a_callback_reaches_the_caller(db, tmp_path):

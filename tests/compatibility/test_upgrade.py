@@ -183,6 +183,23 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
 
 
+def with_home_named(stored, endpoint):
+    envelope = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
+    index = msgspec.msgpack.decode(envelope.payload)
+    index[-1]["endpoint"] = endpoint
+    return stored[:at] + wrap(Kind.INDEX, envelope.store_id, envelope.lineage, pack(index), 1)
+
+
+@virtual
+async def test_it_names_the_home_by_the_address_that_reached_it():
+    async with released() as (world, _):
+        anchor = world.bucket.objects[names.ANCHOR]
+        world.bucket.objects[names.ANCHOR] = anchor._replace(modified=head_of(world).index.home.anchored_at)
+        world.bucket.write("head", with_home_named(world.bucket.read("head"), "the server of profile default"))
+        await (await world.start("checkout", follow=False)).db.upgrade(force=True)
+        assert head_of(world).index.home.endpoint == world.bucket.endpoint
+
+
 @virtual
 async def test_it_waits_for_live_holders_and_not_for_dead_ones():
     async with released() as (world, _):

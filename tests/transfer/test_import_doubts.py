@@ -1,8 +1,10 @@
 """Files and streams that could be misread are read rightly, or refused."""
 
 import asyncio
+import csv
 import io
 import os
+import tarfile
 import threading
 from contextlib import suppress
 
@@ -178,3 +180,27 @@ async def test_a_cancelled_call_has_let_go_of_its_file_when_it_raises(call, url,
         with suppress(asyncio.CancelledError):
             await task
         assert task.cancelled() and uses
+
+
+@pytest.mark.parametrize("delimiter", ",\t")
+@pytest.mark.parametrize("rows", [[["a", "one\ntwo", ""], ["b", 'Rail 36" long', ""]], [["a", "t\tu", ""]]])
+def test_a_sound_table_with_an_empty_last_column_is_read_as_written(rows, delimiter, tuning):
+    csv.writer(text := io.StringIO(), delimiter=delimiter).writerows([["id", "note", ""], *rows])
+    expected = {id: {"id": id, "note": note} for id, note, _ in rows}
+    assert imported(text.getvalue().encode(), tuning, key="id") == expected
+
+
+def test_streams_that_lack_some_methods_still_serve(url, tmp_path):
+    class Counting(io.RawIOBase):
+        size = 0
+
+        def write(self, data):
+            self.size += len(data)
+
+    with tarfile.open(tmp_path / "dump.tar", "w") as archive:
+        (member := tarfile.TarInfo("dump.jsonl")).size = len(lines := b'{"key":"k","value":1}\n')
+        archive.addfile(member, io.BytesIO(lines))
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db, tarfile.open(tmp_path / "dump.tar", "r|") as archive:
+        assert db.import_file(archive.extractfile(archive.next())).records == 1
+        assert db.export(sink := Counting()).records == 1 and sink.size == len(lines)

@@ -5,11 +5,11 @@ A generator would not do. It ends for good at any exception, and then looks as i
 
 import asyncio
 import math
-from asyncio import Task
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.results import Position
+from bucketlog.checkout.mark import Mark
 from bucketlog.history.events import Event
 from bucketlog.protocol.position import Position as LogPosition
 
@@ -79,7 +79,7 @@ class AsyncWatch(AsyncStream[Event]):
         self._commit: int | None = None
         self._complete_through = 0  # once the batch has been handed out
         self._start = start
-        self._after: int | LogPosition | Task[LogPosition] | None = self._now() if after is None else after
+        self._after = database._checkout.mark_now() if after is None else after
         self._feed: Feed | None = None
 
     @property
@@ -96,18 +96,9 @@ class AsyncWatch(AsyncStream[Event]):
             if self._feed:
                 await self._feed.close()
 
-    def _now(self) -> Task[LogPosition]:
-        return self._database._checkout.mark_now()
-
     async def _started(self) -> "Feed":
         if self._feed is None:
-            if self._after is None:  # it has said that it could not start
-                self._after = self._now()
-            try:
-                after = await asyncio.shield(self._after) if isinstance(self._after, Task) else self._after
-            except Exception:
-                self._after = None
-                raise
+            after = await self._after.position_or_failure() if isinstance(self._after, Mark) else self._after
             self._commit = after.commit if isinstance(after, LogPosition) else after
             self._feed = self._start(after)
         return self._feed

@@ -16,7 +16,6 @@ from bucketlog.errors import Error
 from bucketlog.job_clock import on_clock
 from bucketlog.leases.fences import borrowed_clock
 from bucketlog.tasks import call_on, stop
-from bucketlog.threads import new_loop
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -29,7 +28,7 @@ class LoopThread:
     """Runs the async API for blocking callers, and follows the log between their calls."""
 
     def __init__(self) -> None:
-        self.loop = new_loop()
+        self.loop = asyncio.new_event_loop()
         hold_during_forks(self.loop)
         self._pid = os.getpid()
         self._is_closed = False

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
+from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
@@ -99,7 +100,7 @@ class Checkout:
         self._is_closing = False
         self._is_closed = False
         self._background = Children()
-        self._marks: dict[asyncio.Task[Position], None] = {}
+        self._marks: list[Mark] = []
         self._readings: dict[asyncio.Task[Any], None] = {}
 
         # Following the log.
@@ -208,18 +209,20 @@ class Checkout:
         await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
 
-    def mark_now(self) -> asyncio.Task[Position]:
+    def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
-        self._marks[task := asyncio.create_task(self.sync())] = None
-        task.add_done_callback(retrieve_failure)
-        task.add_done_callback(self._marks.pop)
-        return task
+        self._marks = [*(old for old in self._marks if not old.is_placed), mark := Mark(self.sync)]
+        return mark
 
-    async def _after_marks(self) -> None:
-        for task in list(self._marks):
-            await asyncio.wait([task])
-            if not task.cancelled() and isinstance(task.exception(), Unavailable):  # which took a whole timeout
-                raise self.client.nothing_written()
+    async def _after_marks(self, timeout_s: float) -> None:
+        try:
+            async with self.env.timeout(timeout_s, unless=self.client.headway().was_made):
+                while self._marks:
+                    with suppress(Unavailable):
+                        await self._marks[0].position()
+                    self._marks = [mark for mark in self._marks if not mark.is_placed]
+        except TimeoutError:
+            raise self.client.nothing_written() from None
 
     def expect_a_write(self) -> None:
         """For a caller that plans its write from what it reads: the next `sync` serves the write too."""
@@ -369,7 +372,8 @@ class Checkout:
             borrowing_writes[write] = fences
         try:
             with on_clock(slowest(clocks)):
-                await self._after_marks()
+                if self._marks:
+                    await self._after_marks(timeout_s or self.timeout_s)
                 await self.require_home()
                 if self._access.is_doubted:
                     await self._access.require()

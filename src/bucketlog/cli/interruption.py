@@ -12,7 +12,6 @@ from bucketlog.bucket.handshakes import command_loop
 from bucketlog.checkout import naming_writes, write_ids
 from bucketlog.cli.options import Run
 from bucketlog.cli.session import Session
-from bucketlog.threads import OFFLOADED
 
 _THREADS_WAIT_S = 1.0
 _NUDGE_S = 0.05
@@ -26,7 +25,6 @@ def run_until_interrupted(handler: Run, session: Session) -> int:
     finally:  # Python would put the default back as it exits, and a late signal would belie the result
         for number in _SIGNALS:
             signal.signal(number, signal.SIG_IGN)
-        OFFLOADED.shutdown()  # work that was told to stop removes its unfinished files
 
 
 def _exit_soon(code: int) -> None:

@@ -17,7 +17,6 @@ from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
 from bucketlog.short_turns import short_turns
 from bucketlog.tasks import Signal, call_on, stop
-from bucketlog.threads import new_loop
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
@@ -45,7 +44,7 @@ class SideLoop:
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
         if isinstance(client.bucket, S3Bucket) and _has_real_threads():
-            self._buckets, self._loop = [client.bucket.twin()], new_loop()
+            self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             hold_during_forks(self._loop)
             client.env.start_thread("bucketlog leases", self._run)
 

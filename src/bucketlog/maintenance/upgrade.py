@@ -143,7 +143,7 @@ class Upgrader:
             if self.holders and not force:
                 return False
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
-            index = replace(head.index, home=head.index.home or home)
+            index = replace(head.index, home=self._home_for(head) or home)
             body = head.then_noting(id, note, index, client.fine_time(), self._env.tuning).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
             self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
@@ -157,6 +157,12 @@ class Upgrader:
         if lost_races > _RACES_BEFORE_A_TURN:
             raise Unavailable("Older writers kept coming first: stop them, or upgrade from nearer the bucket.")
         raise client.unavailable(f"replace the head of {client.bucket.url}")
+
+    def _home_for(self, head: Head) -> Home | None:
+        """An older release may have named this place's server by a profile."""
+        home, bucket = head.index.home, self._client.bucket
+        is_nickname = home and home.url == bucket.url and home.endpoint.startswith("the server of profile ")
+        return replace(home, endpoint=bucket.endpoint) if home and is_nickname else home
 
     def _new_id(self, at: Position) -> bytes:
         return new_id(at.round, self._env.tuning.window_rounds, self._env.random)

@@ -1,16 +1,17 @@
 """Turns a view into parts, off the event loop."""
 
 import asyncio
-import io
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.local.table import Table
 from bucketlog.protocol.head import Head
 from bucketlog.tasks import retrieve_failure
+from bucketlog.threads import MayStall
 
 T = TypeVar("T")
 
@@ -18,12 +19,12 @@ T = TypeVar("T")
 async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T], lent: object = None) -> T:
     """A thread cannot be cancelled, so it is told to stop when its caller is.
 
-    If the caller has `lent` it a stream that it could seek in and use again, it also waits for the thread to let go.
+    If the caller has `lent` it a file that it could seek in and use again, it also waits for the thread to let go.
     A pipe may hold a thread for ever.
     """
     stop, task = threading.Event(), None
-    working = checkout.env.offload(partial(work, stop))
-    if isinstance(lent, io.IOBase) and not lent.closed and lent.seekable():
+    working = checkout.env.offload((partial if lent is None else MayStall)(work, stop))
+    if _can_seek(lent):
         (task := asyncio.ensure_future(working)).add_done_callback(retrieve_failure)
     try:
         return await (asyncio.shield(task) if task else working)
@@ -31,6 +32,12 @@ async def in_thread(checkout: Checkout, work: Callable[[threading.Event], T], le
         stop.set()
         if task and not task.done():
             await asyncio.wait([task], timeout=checkout.timeout_s)
+
+
+def _can_seek(stream: Any) -> bool:
+    with suppress(AttributeError, OSError, ValueError):  # also from a wrapper around an object that only reads
+        return bool(stream.seekable())
+    return False
 
 
 async def parts_of(checkout: Checkout, view: LocalView, imported: Sequence[Table] = ()) -> list[Table]:

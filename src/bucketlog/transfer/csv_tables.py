@@ -5,7 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, count, islice, takewhile
+from itertools import chain, count, islice
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
@@ -26,7 +26,7 @@ _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
 _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
-_QUOTE_INSIDE_CELL: Final = re.compile(rb'(?:^|\t)[^"\t\n]++"', re.MULTILINE)  # of TSV
+_CELL_WITH_QUOTE: Final = re.compile(rb'(?:^|\t)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"\t\n]++("))', re.MULTILINE)
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
 
@@ -43,7 +43,6 @@ class Dialect(Struct, frozen=True):
     quoting: str | None  # None is "double", but doubts a quoted cell that seems to hold rows
     is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
     width: int = 0  # of the header, once that is known
-    spare_columns: int = 0  # those that end the header with no name, which rows may leave out
     has_spaced_rows: bool = False  # so a space after a delimiter is no sign of prose
 
 
@@ -63,7 +62,7 @@ def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]
             next_line = chunk.first_line + reader.line_num
             if next_line > line + 1 and dialect.quoting is None and not _is_prose(cells, dialect):
                 raw_lines = raw_lines or chunk.data.split(b"\n")
-                if _are_rows(raw_lines[line - chunk.first_line : reader.line_num], dialect):
+                if _seem_swallowed(raw_lines[line - chunk.first_line : reader.line_num], cells, dialect):
                     raise BadQuotes(
                         line,
                         f"A quote opens in this row and closes in line {next_line - 1}, but each of those lines looks "
@@ -103,12 +102,22 @@ def _is_prose(cells: list[str], dialect: Dialect) -> bool:
 def _are_rows(lines: Iterable[bytes], dialect: Dialect) -> bool:
     """Whether each line has a cell for every column, if quotes are text."""
     delimiter = dialect.delimiter.encode()
-    rows = [line for line in lines if line.strip()]
-    return bool(rows) and all(
-        row.count(delimiter) >= dialect.width - dialect.spare_columns - 1
-        and row.rstrip(delimiter + b"\r\n").count(delimiter) < dialect.width
-        for row in rows
+    return {line.count(delimiter) + 1 for line in lines if line.strip()} == {dialect.width}
+
+
+def _seem_swallowed(lines: list[bytes], cells: list[str], dialect: Dialect) -> bool:
+    """Whether each of one row's lines is as wide as that row, give or take the empty cells that end it."""
+    delimiter, least = dialect.delimiter.encode(), min(len(cells), dialect.width)
+    return all(
+        line.count(delimiter) + 1 >= least and line.rstrip(delimiter + b"\r").count(delimiter) < dialect.width
+        for line in lines
+        if line.strip()
     )
+
+
+def _stray_quote_at(data: bytes) -> int | None:
+    """The place of the first quote in a cell of TSV that does not start with one."""
+    return next((cell.start(1) for cell in _CELL_WITH_QUOTE.finditer(data) if cell[1]), None)
 
 
 def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
@@ -125,15 +134,15 @@ def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect,
     """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
     held = _first(chunks)
     sample = Chunk(1, b"".join(chunk.data for chunk in held))
-    is_stray = bool(_QUOTE_INSIDE_CELL.search(sample.data))
+    is_stray = _stray_quote_at(sample.data) is not None
     try:
         _check_quotes(sample, dialect)
     except BadLine as error:
         may_close_later = isinstance(error, Unclosed) and len(sample.data) >= _SAMPLE_BYTES
         is_stray |= isinstance(error, BadQuotes) and not may_close_later
     if is_stray and _are_rows(io.BytesIO(sample.data), dialect):
-        return replace(dialect, quoting="none"), chain(held, chunks)
-    return dialect, _quoted_one_way(chain(held, chunks), dialect)
+        dialect = replace(dialect, quoting="none")
+    return dialect, chain(held, chunks)
 
 
 def _quoted_one_way(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
@@ -143,8 +152,8 @@ def _quoted_one_way(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk
         yield chunk  # in which parsing may find an earlier fault
         if b'"' in (data := chunk.data):
             has_quoted_cell |= data.startswith(b'"') or b'\t"' in data or b'\n"' in data
-            if not stray_line and (stray := _QUOTE_INSIDE_CELL.search(data)) and _are_rows(io.BytesIO(data), dialect):
-                stray_line = chunk.first_line + data.count(b"\n", 0, stray.end())
+            if not stray_line and (stray_at := _stray_quote_at(data)) and _are_rows(io.BytesIO(data), dialect):
+                stray_line = chunk.first_line + data.count(b"\n", 0, stray_at)
             if has_quoted_cell and stray_line:
                 raise BadQuotes(stray_line, f"A quote stands inside a cell. {_IF_TEXT}; if not, --quoting double")
 
@@ -308,12 +317,14 @@ def read_header(
         layout = _layout(header, key, options)
         header_text, rest = _split(start, header.next_line)
         dialect, body = layout.dialect, chain([rest], chunks)
-        if dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data:
+        may_be_unquoted = dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data
+        if may_be_unquoted:
             dialect, settled = _settle_quoting(body, dialect)
             layout, body = replace(layout, dialect=dialect), chain(settled)
         held = _first(body)
         layout, body = _with_style_of(Chunk(1, b"".join(chunk.data for chunk in held)), layout), chain(held, body)
-        return layout, _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
+        rows = _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
+        return layout, _quoted_one_way(rows, dialect) if may_be_unquoted and dialect.quoting is None else rows
     if start.data:
         find_header(start)
     if not options.has_header:
@@ -369,8 +380,7 @@ def _header(chunk: Chunk, dialect: Dialect) -> _Header:
     line, next_line, cells = next(_rows(chunk, replace(dialect, is_spaced=True)), no_row)
     later_cells = next(_rows(chunk, dialect), no_row)[2][1:]
     is_spaced = any(later_cells) and all(cell.startswith(" ") for cell in later_cells if cell)
-    spare_columns = sum(1 for _ in takewhile(lambda cell: not cell.strip(), reversed(cells)))
-    dialect = replace(dialect, is_spaced=is_spaced, width=len(cells), spare_columns=spare_columns)
+    dialect = replace(dialect, is_spaced=is_spaced, width=len(cells))
     return _Header(dialect, line, next_line, [cell.strip() for cell in cells])
 
 

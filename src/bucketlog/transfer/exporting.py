@@ -7,7 +7,7 @@ import re
 import select
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Final, cast
 
@@ -42,10 +42,16 @@ def _write_all(stream: IO[bytes], data: bytes) -> None:
     """An unbuffered stream may take only some, or if it is non-blocking, none. Other objects may give no count."""
     while data:
         written: int | None = stream.write(data)
-        if written is None and isinstance(stream, io.RawIOBase):
+        if written is None and _is_non_blocking(stream):
             select.select([], [stream], [])
         else:
             data = b"" if written is None else data[written:]
+
+
+def _is_non_blocking(stream: IO[bytes]) -> bool:
+    with suppress(OSError):
+        return isinstance(stream, io.RawIOBase) and not os.get_blocking(stream.fileno())
+    return False
 
 
 def is_descriptor(path: Path) -> bool:
