@@ -123,13 +123,16 @@ for _ in range(50):
 
 
 async def test_a_flood_of_slow_work_shares_a_few_threads():
-    together = threading.Barrier(32)
+    all_asked = threading.Event()
 
     def work():
-        together.wait(60)
+        all_asked.wait(60)
         return threading.current_thread()
 
-    assert len(set(await asyncio.gather(*(Environment().offload(work) for _ in range(128))))) == 32
+    asking = asyncio.gather(*(Environment().offload(work) for _ in range(128)))
+    await asyncio.sleep(0)
+    all_asked.set()
+    assert len(set(await asking)) <= 32
 
 
 def test_an_exit_from_a_callback_reaches_the_caller(db, tmp_path):

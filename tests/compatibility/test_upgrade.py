@@ -186,7 +186,8 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
 def with_home_named(stored, endpoint):
     envelope = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
     index = msgspec.msgpack.decode(envelope.payload)
-    index[-1]["endpoint"] = endpoint
+    index[0][0][2] = index[0][0][2].replace('"endpoint":"virtual"', f'"endpoint":"{endpoint}"')
+    assert endpoint in index[0][0][2]
     return stored[:at] + wrap(Kind.INDEX, envelope.store_id, envelope.lineage, pack(index), 1)
 
 
