@@ -29,6 +29,8 @@ class Receipt(Struct, frozen=True, array_like=True, gc=False):
         return _FIXED_BYTES + len(self.ids) + len(self.verdicts)
 
     def decision_on(self, id: bytes) -> Decision | None:
+        if id not in self.ids:  # a killed writer may leave thousands to look for
+            return None
         for number, verdict in enumerate(self.verdicts):
             if self.ids.startswith(id, number * ID_BYTES):
                 commit = self.commit - self.verdicts.count(Verdict.COMMITTED, number + 1)
