@@ -310,3 +310,17 @@ def test_a_backup_that_is_killed_at_any_step_is_finished_by_the_next():
             return was_killed
 
     assert next(puts for puts in count(0, 3) if not attempt(puts)) > 20
+
+
+@pytest.mark.parametrize("folder", ["parts", "output"])
+@virtual
+async def test_an_object_that_the_server_no_longer_gives_is_sent_again(folder):
+    with World(tuning=ON_REQUEST) as world:
+        a, place = await world.start("a"), world.bucket.place(BACKUP)
+        await varied(a.db)
+        world.bucket.write(f"output/{'0' * 32}/{10**6:015d}/000000", wrap_chunk(b"output"))
+        await a.db.backup(BACKUP)
+        key, place.faults = next(key for key in place.keys("") if f"{folder}/" in key), []
+        place.inject("internal", "GET", key)
+        place.on_write = lambda written, _: written == key and place.heal()
+        assert (await a.db.backup(BACKUP)).objects == 1

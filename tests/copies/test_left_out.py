@@ -6,7 +6,7 @@ import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, records
 
-from bucketlog import Conflict, Diverged, Error
+from bucketlog import Conflict, Diverged, Error, Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -344,3 +344,49 @@ async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_u
         world.bucket.delete("head")
         await recover_to(a, None)
         assert await records(asleep.db) == await records(a.db)
+
+
+@virtual
+async def test_a_recovery_that_may_discard_gets_past_a_busy_writer():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await forked(world, 5, 1)
+        held = await kept_records(a)
+        world.bucket.distances_s["a"] = 0.02
+
+        async def write():
+            while True:
+                await asyncio.gather(b.db.put("since", 1), asyncio.sleep(0.1))
+
+        writing = b.spawn(write())
+        done = await recover_to(a, None, discard=True, timeout=5)
+        with pytest.raises(Error):
+            await writing
+        assert await joined_records(world) == held and world.bucket.read(done.replaced_head)
+
+
+@pytest.mark.parametrize("checkout", ["current", "behind"])
+@virtual
+async def test_an_object_that_the_server_never_gives_stops_a_recovery_until_it_may_discard(checkout):
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = await idle(world, "a", "behind")
+        await fill(a.db, 30)
+        await a.db.snapshot()
+        expected, node = await records(a.db), a if checkout == "current" else behind
+        world.bucket.inject("internal", "GET", head_of(world).index.segments[-1].key)
+        world.bucket.delete("head")
+        with pytest.raises(Unavailable, match="--discard"):
+            await recover_to(node, None, timeout=3)
+        await recover_to(node, None, discard=True, timeout=3)
+        assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_forced_recovery_takes_the_rest_of_a_place_whose_head_cannot_be_read():
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = await idle(world, "a", "behind")
+        await fill(a.db, 30)
+        await a.db.snapshot()
+        expected, world.bucket.place(NEW).faults = await records(a.db), []
+        world.bucket.inject("internal", "GET", "head")
+        await recover_to(behind, NEW, force=True, timeout=3)
+        assert await records((await start_at(world, "c", NEW)).db) == expected

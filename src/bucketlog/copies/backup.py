@@ -12,7 +12,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Deadline, Missing, Retry
-from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
@@ -125,7 +125,7 @@ class Copier:
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         self._sound.update(await sound_outputs(self._to, there))
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
-        for entry in await send_outputs(self._source, self._to, lacking):
+        for entry in await send_outputs(self._source, self._to, lacking, self._listed):
             self._sound.add(entry.key)
             self._count(entry.size)
         self._outputs.update(listed)
@@ -266,9 +266,10 @@ class Copier:
 
     async def _copy(self, key: str, check: Callable[[bytes], T]) -> T:
         """What `check` makes of the object, as it is read back from the target."""
-        if key in self._listed:
-            with suppress(Missing, Corrupt):  # rot keeps the date and the ETag, and sending it again does no harm
-                return check(await self._to.read(key, bytes))
+        # One try: a server may never give an object that has rotted, and sending it again does no harm.
+        if key in self._listed and isinstance(found := await self._to.get(key), Fetched):
+            with suppress(Corrupt):
+                return check(found.body)
         await self._send(key, check)
         return await self._to.read(key, check)
 

@@ -50,6 +50,11 @@ class LeftOut:
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
 
+    def goes_on_from(self, before: Head, head: Head) -> bool:
+        """Whether it continues a `head` that is left out."""
+        is_next = any(frame.follows(before.position) for frame in head.frames)
+        return is_next and before.position in [branch.tip for branch in self._branches]
+
     def is_in_doubt(self, head: Head, held: Position) -> bool:
         return self._is_ours(head, held) is None
 

@@ -1,10 +1,10 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
-from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.errors import Corrupt
 from bucketlog.history.outputs import END, check_end, read_output, unwrap_chunk
 from bucketlog.protocol import names
@@ -26,20 +26,22 @@ async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OU
 
 
 async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list[str]:
-    """The keys of those that this place holds too, as their own checksums show."""
+    """The keys of those that this place holds too, as one read and their own checksums show."""
     sound = []
 
     async def read(entry: Listed) -> None:
-        with suppress(Missing, Corrupt):
-            data = await client.read(entry.key, bytes)
-            if len(data) == entry.size and (check_end(data) if entry.key.endswith(END) else unwrap_chunk(data)):
-                sound.append(entry.key)
+        if isinstance(found := await client.get(entry.key), Fetched) and len(found.body) == entry.size:
+            with suppress(Corrupt):
+                if check_end(found.body) if entry.key.endswith(END) else unwrap_chunk(found.body):
+                    sound.append(entry.key)
 
     await in_lanes(entries, read, _LANES)
     return sound
 
 
-async def send_outputs(source: BucketClient, to: BucketClient, entries: Iterable[Listed]) -> list[Listed]:
+async def send_outputs(
+    source: BucketClient, to: BucketClient, entries: Iterable[Listed], there: Mapping[str, Listed]
+) -> list[Listed]:
     """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged."""
     sent = []
 
@@ -58,7 +60,7 @@ async def send_outputs(source: BucketClient, to: BucketClient, entries: Iterable
             if stored != data:
                 raise Corrupt("it is not what was sent")
 
-        await to.overwrite(entry.key, data)
+        await to.overwrite(entry.key, data, there[entry.key].etag if entry.key in there else CREATE)
         await to.read(entry.key, compare)
         sent.append(entry)
 

@@ -45,6 +45,8 @@ from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 
+_LONGEST_PAUSE_S = 0.3
+
 
 async def recover(
     checkout: Checkout,
@@ -79,7 +81,7 @@ class _Recovery:
         self._is_elsewhere = to is not None
         self._predecessors = Predecessors(checkout, origin, to or origin)
         self._to_close: list[Place] = []
-        self._salvage = Salvage(checkout)
+        self._salvage = Salvage(checkout, discard)
         self._began_at = checkout.position
         self._left_out = LeftOut(checkout, self._salvage.ancestry)
         self._may_discard = discard
@@ -229,26 +231,33 @@ class _Recovery:
     async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
         client, first = self._client, found
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
+        is_hurried = False  # writers would replace `head` again during any other request
         while True:
             report, head, before = replace(self.report(found), replaced_head=kept), new_head(), found
             if await replace_head(client, found.replaces, head.encode()):
+                if is_hurried:
+                    with suppress(Unavailable):
+                        report = replace(report, replaced_head=await self._keep_head(client, found))
                 return report
+            await retry.pause(longest_s=_LONGEST_PAUSE_S)
             try:
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
                     return report
-                if found.head and not await original_of(client, found.home):
+                goes_on = before.head and found.head and self._left_out.goes_on_from(before.head, found.head)
+                if is_hurried := bool(goes_on and is_same_state(first, found)):
+                    self._account_for(client, before, found)
+                elif found.head and not await original_of(client, found.home):
                     await self._require_unhealthy(found.head)
                 elif not is_same_state(first, found):
                     raise Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
                 if not deadline.left_s():
                     raise client.unavailable("replace head")
-                if found.replaces != before.replaces:
+                if found.replaces != before.replaces and not is_hurried:
                     kept = await self._before_replacing(client, first, found)
             except Unavailable as error:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
-            await retry.pause()
 
     def _history_s(self) -> float:
         return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
@@ -319,7 +328,7 @@ class _Recovery:
         for place in self._predecessors.places:
             async with aclosing(place.client()) as old:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
-                there.update(entry.key for entry in await send_outputs(old, client, lacking))
+                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}))
 
     async def _require_unhealthy(self, head: Head) -> None:
         held = self._held
@@ -349,13 +358,19 @@ class _Recovery:
             )
 
     async def _before_replacing(self, client: BucketClient, surveyed: Standing, found: Standing) -> str | None:
-        """Keeps that `head` beside its segments, where any later recovery finds it.
+        self._account_for(client, surveyed, found)
+        return await self._keep_head(client, found)
 
-        It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
-        """
+    def _account_for(self, client: BucketClient, surveyed: Standing, found: Standing) -> None:
         if found.head:
             self._left_out.note_new_head(client.bucket.url, found.head, surveyed.head, self._held)
             self._require_nothing_lost()
+
+    async def _keep_head(self, client: BucketClient, found: Standing) -> str | None:
+        """Beside its segments, where any later recovery finds it.
+
+        It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
+        """
         if found.body in (b"", backup_head(self._checkout.store_id)):
             return None
         key = names.new_object("heads", self._held, self._checkout.env.random)

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import DamagedObject, Missing
+from bucketlog.bucket.client import DamagedObject, Missing, logger
 from bucketlog.checkout import Checkout, Stretch, read_stretches
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
@@ -38,9 +38,10 @@ class _Span(Struct, frozen=True):
 
 
 class Salvage:
-    """A round that is damaged or gone ends it there. An object that is listed and cannot be read makes it raise."""
+    """A round that is damaged or gone ends it there. So does one that cannot be read, if it `may_discard`."""
 
-    def __init__(self, checkout: Checkout) -> None:
+    def __init__(self, checkout: Checkout, may_discard: bool) -> None:
+        self._may_discard = may_discard
         self._checkout = checkout
         self._client = checkout.client
         self._spans: list[_Span] = []
@@ -55,7 +56,7 @@ class Salvage:
 
     async def reach(self, head: Head) -> bool:
         """False if the local copy is ahead of it or on another branch, or if something that it needs is lost."""
-        with suppress(Missing, DamagedObject):
+        async with self._unless_lost():
             return await self._leap_to(head)
         return False
 
@@ -114,6 +115,12 @@ class Salvage:
         except Missing as missing:  # if listings keep naming it, they may be garbling the name of a sound object
             if missing.key in self._listed and missing.key in await self._stored_keys():
                 raise
+        except Unavailable as error:  # a server may never give an object that has rotted
+            if not self._may_discard:
+                advice = "Try again. If the server has lost that object for good, add --discard."
+                raise Unavailable(f"Nothing was recovered. {error.problem}", advice=advice) from error
+            await self._stored_keys()  # which raises in an outage
+            logger.warning("The recovery goes on without an object. %s.", error.problem)
 
     async def _read(self, key: str) -> list[Frame]:
         return await self._client.read(

@@ -1,13 +1,14 @@
 """For a recovery at another place: finds everywhere that the store has been, and closes those places."""
 
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.checkout import Checkout, original_of, recall_whereabouts
 from bucketlog.errors import Conflict, Unavailable
+from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
@@ -103,6 +104,10 @@ class Predecessors:
                 place = await look_at(client, server, remembered)
         except Unavailable as error:
             self.unchecked.append(f"{url} ({error.problem})")
+            with suppress(Unavailable):  # if only `head` has rotted, the other objects still hold commits
+                async with aclosing(server.at(url)) as client:
+                    if entry := await client.listed(names.HEAD):
+                        self.places.append(Place(server, url, Standing(entry.etag)))
             return
         if place.found.store_id in (None, self._checkout.store_id):
             self._seen[url, endpoint], place.awaited_after = place, after

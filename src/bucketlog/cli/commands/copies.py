@@ -61,7 +61,7 @@ async def recover(session: Session) -> None:
     run = partial(recover_async, args.directory, message=args.message, timeout=session.timeout_s, **place)
     discard = args.discard
     if args.dry_run or not args.yes:
-        plan = await run(dry_run=True)
+        plan = await run(dry_run=True, discard=discard)
         if args.dry_run:
             session.console.result(plan, *plan.finding.splitlines())
             return
