@@ -725,8 +725,8 @@ async def a_move_opens_without_proof_that_it_closed(replace_head, *args):
 
 
 @plant(move, "replace", breaks=["live object deleted"], needs=MOVING)
-def a_move_leaves_the_floor_where_it_was(replace, index, home, floor):
-    return replace(index, home=home)
+def a_move_leaves_the_floor_where_it_was(replace, struct, floor=None, **changes):
+    return replace(struct, **changes)
 
 
 @plant(move._Mover, "_hand_over", breaks=["two holders"], needs=[RELOCATE, "hold lock"], **MANY_MOVES)
