@@ -134,7 +134,7 @@ def test_the_recipe_for_old_results(db, url):
 
 def test_the_recipe_for_being_on_call(db, url):
     db.jobs.submit("nightly", "nightly-17")
-    with pytest.raises(bucketlog.LeaseLost), db.lease("deploy"):
+    with pytest.raises(bucketlog.LeaseLost), db.lease("deploy"), db.unfenced():  # the shell is an operator's
         printed = run_shell(recipe("On call", url))
     assert "oldest lease" in printed and [lease.state for lease in db.leases()] == ["broken"]
 
