@@ -9,11 +9,10 @@ State: fixed
 **Cause.** The setting was only in `head`.
 
 **Fix.** The commit that announces a new setting also writes it to the system record `history`, which every checkout and
-backup holds. A store that an earlier release configured gets the record at its next collection. The report names the
+backup holds. A store that an earlier release configured gets the record at its upgrade. The report names the
 length. A note in the checkout would have needed no new record, but a follower reads only the end of `head`, and never
 sees the setting.
 
-**Cost.** One new system record in format 2. An upgraded store that loses `head` before its first collection still gets
-14 days, and is told.
+**Cost.** One new system record in format 2.
 
 **Test.** In `tests/resets/test_recovery.py`, `test_a_recovery_keeps_the_history_setting`.

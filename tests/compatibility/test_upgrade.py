@@ -183,6 +183,20 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
 
 
+@virtual
+async def test_the_history_setting_outlives_head_from_the_upgrade_on():
+    async with released() as (world, _):
+        stored, year_s = world.bucket.read("head"), 365 * 86400.0
+        index = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
+        payload = index.payload.replace(pack(head_of(world).index.history_s), pack(year_s))
+        world.bucket.write("head", stored[:at] + wrap(Kind.INDEX, index.store_id, index.lineage, payload, 1))
+        owner = await world.start("owner", follow=False)
+        await owner.db.upgrade(force=True)
+        world.bucket.delete("head")
+        await recover(owner)
+        assert head_of(world).index.history_s == year_s
+
+
 def with_home_named(stored, endpoint):
     envelope = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
     index = msgspec.msgpack.decode(envelope.payload)

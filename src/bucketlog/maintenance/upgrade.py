@@ -3,6 +3,7 @@
 1. Wait until no lease is held, since an older release can save nothing afterwards.
 2. Swap `head` for one in format 2, one commit further on. Older releases refuse it, and their swaps name another ETag.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
+4. Note a history setting among the records, where a recovery finds it.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Deadline, Retry, 
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView, new_home, not_home, original_of
 from bucketlog.errors import Corrupt, LeaseHeld, Unavailable, Unfinished
+from bucketlog.history import setting
 from bucketlog.leases.expiry import Observations, survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
@@ -68,6 +70,7 @@ class Upgrader:
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
             await in_lanes(grants, self._stop_renewals, _HEARTBEAT_LANES)
+            await self._checkout.update(lambda view: setting.first_note(view, head.index), max_staleness_s=None)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise
