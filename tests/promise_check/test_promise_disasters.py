@@ -268,7 +268,8 @@ def test_a_recovery_under_load_loses_no_write_silently(world, loss, rescuer):
         until(lambda: all(len(saved[number]) > count + 3 for number, count in enumerate(counts[:3])))
         world.store.delete(f"{world.url}/head") if loss == "deleted" else world.store.write(f"{world.url}/head", head)
         time.sleep(1)
-        world.run(str(rescuer), "recover", "--yes")
+        # A writer that was behind may have gone on from the rolled-back head.
+        world.run(str(rescuer), "recover", "--yes", *["--discard"] * (loss == "rolled back"))
         until(lambda: max(list(saved[rescuer].values())) > 10**9)
     finally:
         is_over.set()
