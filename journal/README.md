@@ -85,7 +85,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 |---|---|---|
 | [loss-01](bug-loss-01-cancel-then-write.md) | a cancelled write lands on top of the write that follows the cancel | fixed |
 | [loss-02](bug-loss-02-signal-handlers-write.md) | an interrupted write lands on top of its signal handler's write | fixed |
+| [loss-03](bug-loss-03-killed-put-lands-late.md) | a killed command's put lands on top of the next | fixed |
+| [loss-04](bug-loss-04-undo-finds-nothing-to-do.md) | an unknown write lands after its undo has found nothing to do | fixed |
 | [loss-05](bug-loss-05-doubt-on-a-full-disk.md) | a write abandoned on a full disk lands on top of the next | fixed |
+| [loss-06](bug-loss-06-pool-writes-on.md) | a pool writes on after its block's lease is lost | partly fixed |
+| [loss-07](bug-loss-07-programs-are-not-fenced.md) | a program that a block or a callable starts is not fenced | partly fixed |
+| [loss-08](bug-loss-08-executor-writes-on.md) | a cancelled async job goes on writing from its executor | fixed |
+| [loss-09](bug-loss-09-cleared-environment.md) | a job's step under env -i saves after job cancel | fixed |
+| [loss-10](bug-loss-10-nested-runner.md) | a runner inside a cancelled job claims another and saves its result | fixed |
 | [loss-11](bug-loss-11-recover-garbled-reads.md) | after garbled reads of a sound segment, `recover` keeps 4 of 32 commits | fixed |
 | [loss-12](bug-loss-12-rehearsal-recover.md) | after a rehearsal, `recover` drops the healthy store's later writes | fixed |
 | [loss-13](bug-loss-13-rehearsal-replaces-backup.md) | the usual `backup`, run in a rehearsal, replaces the real one | fixed |
@@ -147,7 +154,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-12](bug-wrong-12-own-write-on-a-full-disk.md) | a write saved as the disk fills is not read in its own checkout | fixed |
 | [wrong-13](bug-wrong-13-write-during-a-repair.md) | a write saved during a repair drops out of the copy | fixed |
 | [wrong-14](bug-wrong-14-damaged-tail-goes-back.md) | one flipped bit takes offline reads back past the checkout's own write | fixed |
-| [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | fixed |
+| [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | partly fixed |
 | [wrong-16](bug-wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
 | [wrong-19](bug-wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
 | [wrong-20](bug-wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
@@ -160,18 +167,20 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-27](bug-wrong-27-export-escaped.md) | `export > f` changed values' bytes | fixed |
 | [wrong-29](bug-wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
 | [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
-| [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
+| [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | partly fixed |
 | [job-01](bug-job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
 | [job-02](bug-job-02-patches-stop-the-store.md) | 300 small patches of one large record stop the store, and end runners | fixed |
 | [job-03](bug-job-03-result-raises.md) | a generator in a result ends the runner | fixed |
 | [job-04](bug-job-04-listener-ends-runner.md) | a listener's error ends the runner | fixed |
 | [job-05](bug-job-05-short-of-files.md) | a runner that is short of file descriptors exits, and kills its jobs | fixed |
 | [job-06](bug-job-06-large-dependants.md) | a job with 1,600 large dependants ends three runners, and is lost | fixed |
+| [job-07](bug-job-07-old-place-cleared.md) | clearing the old place after a move gives a lease two holders | fixed |
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
-| [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
-| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
+| [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | partly fixed |
+| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | open |
+| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | partly fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
-| [job-13](bug-job-13-deleted-heartbeat.md) | deleted heartbeat | open |
+| [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
 | [job-21](bug-job-21-retry-since.md) | `job retry --since` misses a job that a long dependency has just cancelled | fixed |
 | [job-22](bug-job-22-retry-drops-delay.md) | a delayed job that is retried with its dependency runs at once | fixed |
 | [job-23](bug-job-23-order-under-a-limit.md) | under a `limit`, a job from a checkout that is behind overtakes an earlier one | fixed |
@@ -179,11 +188,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-26](bug-job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
 | [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
 | [job-28](bug-job-28-wrong-date-starts-early.md) | wrong date starts early | open |
+| [job-30](bug-job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | partly fixed |
 | [job-32](bug-job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
 | [job-33](bug-job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
 | [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
 | [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
-| [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
+| [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | partly fixed |
 | [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
 | [leak-04](bug-leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
 | [leak-05](bug-leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
@@ -203,11 +213,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-04](bug-hang-04-move-beside-a-crowd.md) | a `move` beside a crowd crashes writers | fixed |
 | [hang-05](bug-hang-05-no-spare-descriptor.md) | a moment without a spare descriptor ends following or compaction | fixed |
 | [hang-08](bug-hang-08-move-back-on-ceph.md) | with Ceph's traits, a move back to a cleared place never finishes | fixed |
-| [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
+| [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | partly fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | open |
 | [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
-| [hang-19](bug-hang-19-keys-after-access-denied.md) | keys after access denied | open |
+| [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
 | [hang-22](bug-hang-22-unpicklable-error.md) | an error that could not be unpickled hung a process pool | fixed |
 | [hang-23](bug-hang-23-feed-opened-in-an-outage.md) | a feed opened in an outage raised the same error for ever | fixed |
@@ -215,35 +225,38 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-25](bug-hang-25-stalled-exports.md) | forty stalled exports blocked other calls | fixed |
 | [hang-26](bug-hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
 | [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | `work --until-idle` waits for a delayed job that a rewind has cancelled | fixed |
-| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | fixed |
-| [hang-30](bug-hang-30-timeouts-overrun.md) | timeouts overrun | open |
+| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | partly fixed |
+| [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | partly fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
 | [other-04](bug-other-04-after-running-shards.md) | after running shards | open |
 | [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | open |
 | [other-07](bug-other-07-conflict-before-the-timeout.md) | contended transactions got `Conflict` before their timeout | fixed |
-| [other-09](bug-other-09-resolver-fails.md) | resolver fails | open |
-| [other-10](bug-other-10-stale-keys-for-renewals.md) | stale keys for renewals | open |
+| [other-09](bug-other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |
+| [other-10](bug-other-10-stale-keys-for-renewals.md) | a lease was lost for stale keys while the process's writes worked | fixed |
 | [other-12](bug-other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
 | [other-13](bug-other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
 | [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
 | [other-19](bug-other-19-polling-goes-on.md) | with `follow=False`, polling goes on after a wait | fixed |
 | [other-22](bug-other-22-credential-source-environment.md) | `--profile` with `credential_source = Environment` exited 7 | fixed |
-| [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys reported late | open |
+| [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys took the whole timeout to be reported | fixed |
 | [other-25](bug-other-25-new-traits.md) | writes failed for a minute after new `traits` were uploaded | fixed |
-| [other-26](bug-other-26-doctor-and-folders.md) | doctor and folders | open |
-| [other-27](bug-other-27-long-runner-name.md) | long runner name | open |
+| [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
+| [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
 | [clients-01](bug-clients-01-dropped-database-stalls-forks.md) | after a database was dropped unclosed, every fork took 5 s | fixed |
 | [clients-02](bug-clients-02-prefix-outcome.md) | `outcome` said "Saved" of a prefix delete that had done only its first step | fixed |
+| [clients-05](bug-clients-05-rejected-cached-keys.md) | rejected keys in the cache were never replaced if their source was slow | fixed |
 | [clients-06](bug-clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
 | [clients-07](bug-clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
-| [clients-08](bug-clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
+| [clients-08](bug-clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | partly fixed |
 | [core-01](bug-core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
+| [core-02](bug-core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
+| [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
@@ -252,5 +265,18 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
 | [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
+| [recover-01](bug-recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
+| [recover-02](bug-recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
+| [recover-03](bug-recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | fixed |
+| [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | partly fixed |
+| [recover-05](bug-recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
+| [recover-06](bug-recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
+| [recovery-01](bug-recovery-01-overtaken-move.md) | a `move` that a recovery has overtaken says that the store is live at its target | fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |
+| [streams-01](bug-streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |
+| [streams-02](bug-streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
+| [streams-03](bug-streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
+| [streams-04](bug-streams-04-first-open-after-the-main-thread.md) | a first `open` after the main thread had ended failed | fixed |
+| [streams-05](bug-streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
+| [streams-06](bug-streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |

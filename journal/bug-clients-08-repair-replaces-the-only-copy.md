@@ -1,6 +1,6 @@
 # clients-08: a repair replaces the only copy of writes that the bucket lost
 
-State: fixed
+State: partly fixed
 
 **Found by:** the `clients` tester, a model.
 
@@ -18,3 +18,7 @@ replaced, unless the bucket is behind that round.
 
 **Test:** `tests/checkout/test_folder_faults.py`,
 `test_a_repair_does_not_replace_the_last_copy_of_writes_that_the_bucket_lost`.
+
+**Still open.** If the bucket is rolled back and written to, and a checkout's state file is wholly damaged, its repair
+drops the last copy of the lost writes. In `tests/known_issues/`,
+`test_a_state_file_that_is_all_damaged_does_not_cost_writes_that_the_bucket_lost` is expected to fail.

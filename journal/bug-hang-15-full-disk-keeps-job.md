@@ -1,6 +1,6 @@
 # hang-15: on a full disk a job stays running, past its timeout and `job cancel`
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `jobs`, a model.
 
@@ -16,3 +16,6 @@ Cost: Such a job can start again elsewhere, as after any runner that is out of t
 runner cannot see a cancel.
 
 Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` in `tests/jobs/test_job_failures.py`.
+
+Still open: A runner whose disk is full does not stop a job that is cancelled. In `tests/known_issues/`,
+`test_a_runner_whose_disk_is_full_stops_a_job_that_is_cancelled` is expected to fail.

@@ -1,6 +1,6 @@
 # hang-28: root's command leaves files that a service's runner cannot use
 
-State: fixed
+State: partly fixed
 
 **Found by:** the `field` tester, a model.
 
@@ -15,3 +15,7 @@ group can write it. Handing each file over was rejected: a kill between the two 
 
 **Test:** `tests/checkout/test_folder_faults.py`,
 `test_root_makes_no_file_in_another_users_checkout_that_its_owner_could_not_use`.
+
+**Still open.** In a checkout that a group shares, a member whose umask is 022 makes folders that the others cannot
+write. In `tests/known_issues/`, `test_a_member_of_a_checkouts_group_makes_no_folder_that_the_others_cannot_write` is
+expected to fail.

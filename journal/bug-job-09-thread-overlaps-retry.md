@@ -1,6 +1,6 @@
 # job-09: a timed-out thread runs beside its retry, even under `limit = 1`
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `suspects`, a model.
 
@@ -15,3 +15,6 @@ Cost: A thread that never returns keeps such a job `running` until its runner is
 limit can still overlap a thread that timed out.
 
 Test: `test_code_that_cannot_be_stopped_is_joined_by_none_on_another_runner` in `tests/jobs/test_job_failures.py`.
+
+Still open: `job retry` can start a job beside its own thread that timed out. In `tests/known_issues/`,
+`test_a_job_that_is_retried_by_hand_waits_for_its_code_that_timed_out` is expected to fail.

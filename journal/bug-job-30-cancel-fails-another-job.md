@@ -1,6 +1,6 @@
 # job-30: cancelling one job fails another that writes from a pool
 
-State: fixed
+State: partly fixed
 
 Found by: the suspects tester, a model.
 
@@ -14,3 +14,6 @@ says: one that a job started may be a shared worker that now does another's work
 Cost: none known.
 
 Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`.
+
+Still open: Cancelling one job can refuse the writes of a bare `Thread` that another job of that process started. In
+`tests/known_issues/`, `test_cancelling_one_job_does_not_refuse_the_writes_of_anothers_thread` is expected to fail.

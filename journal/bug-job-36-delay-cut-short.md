@@ -1,6 +1,6 @@
 # job-36: a delay of 3 s ends after 2.2 s
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `jobs`, a model.
 
@@ -15,3 +15,6 @@ Cost: A delayed job starts about 2 s late: after 4.8 to 5.1 s for a delay of 3 s
 
 Test: `test_a_delay_counts_from_the_call_although_the_submitters_date_was_rounded_down` in
 `tests/jobs/test_job_starts.py`.
+
+Still open: A retry on another runner can start up to 2 s before its `backoff` ends. In `tests/known_issues/`,
+`test_a_backoff_is_not_cut_short_by_the_rounding_of_dates` is expected to fail.

@@ -1,6 +1,6 @@
 # loss-06: a pool writes on after its block's lease is lost
 
-State: fixed
+State: partly fixed
 
 Found by: the jobs tester, a model.
 
@@ -19,3 +19,7 @@ Cost: bucketlog patches the standard library. Work that a block hands to a pool 
 a thread that it started is refused for good once its lease is lost.
 
 Test: `test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing` in `tests/leases/test_handed_on_work.py`.
+
+Still open: A worker that began before a lease's block, and is fed through a queue, can still write after the lease is
+lost. In `tests/known_issues/`, `test_a_worker_that_is_fed_through_a_queue_saves_nothing_once_the_lease_is_lost` is
+expected to fail.

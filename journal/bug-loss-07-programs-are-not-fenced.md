@@ -1,6 +1,6 @@
 # loss-07: a program that a block or a callable starts is not fenced
 
-State: fixed
+State: partly fixed
 
 Found by: the suspects tester, a model.
 
@@ -17,3 +17,6 @@ days. The variable has a new field, `is_block`.
 
 Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` and
 `test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing` in `tests/leases/test_handed_on_work.py`.
+
+Still open: A program that a lease's block or a job's callable starts by `os.posix_spawn` or `os.spawn*` is not fenced.
+In `tests/known_issues/`, `test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing` is expected to fail.

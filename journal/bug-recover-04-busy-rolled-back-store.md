@@ -1,6 +1,6 @@
 # recover-04: `recover` never gets past a writer at a rolled-back store
 
-State: fixed
+State: partly fixed
 
 **Found by** the tester of the fixes to `recover`, a model.
 
@@ -15,3 +15,6 @@ and keeps the copy afterwards.
 race.
 
 **Test.** In `tests/copies/test_left_out.py`, `test_a_recovery_that_may_discard_gets_past_a_busy_writer`.
+
+**Still open.** `recover --discard` from far away can lose every race to writers at a rolled-back store, and exit 8. In
+`tests/known_issues/`, `test_a_far_operator_can_recover_a_rolled_back_store_that_is_in_use` is expected to fail.

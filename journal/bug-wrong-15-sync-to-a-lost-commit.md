@@ -1,6 +1,6 @@
 # wrong-15: `sync --to` succeeds for a commit that a recovery lost
 
-State: fixed
+State: partly fixed
 
 **Found by:** the `leads` tester, a model.
 
@@ -14,3 +14,6 @@ index knows nothing of earlier recoveries, so their gaps are then forgotten.
 **Cost:** One more GET, only in a store that has been recovered and is past that commit.
 
 **Test:** `tests/checkout/test_own_writes.py`, `test_a_wait_for_a_commit_that_a_recovery_left_out_fails`.
+
+**Still open.** After two recoveries from a lost `head`, `sync --to` can succeed for a commit that the first one lost.
+In `tests/known_issues/`, `test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails` is expected to fail.

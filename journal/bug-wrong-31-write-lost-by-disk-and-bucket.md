@@ -1,6 +1,6 @@
 # wrong-31: after a disk error and a rollback, reads lack the checkout's saved write
 
-State: fixed
+State: partly fixed
 
 **Found by:** the `suspects` tester, a model.
 
@@ -17,3 +17,7 @@ another round under its number, where the writer had seen that round and the buc
 
 **Test:** `tests/checkout/test_own_writes.py`,
 `test_a_saved_write_that_both_the_disk_and_the_bucket_lost_is_not_read_past`.
+
+**Still open.** If both a full disk and a rollback lose a saved write, and history is then collected, its checkout reads
+on without it, in silence. In `tests/known_issues/`,
+`test_a_write_that_the_disk_and_the_bucket_lost_is_missed_after_a_collection_too` is expected to fail.

@@ -5,8 +5,8 @@ from contextlib import suppress
 
 from copies.places import FAR, HOME, start_at
 from lease_stage import take
-from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import joined_records, recover
+from open_bugs import Symptom, expect, expect_no, open_bug
+from upkeep_helpers import Scribbler, joined_records, recover
 
 from bucketlog import Error, HistoryGone
 from bucketlog_lab.simulation import virtual
@@ -75,3 +75,33 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
     with suppress(Error):
         await take(await start_at(world, "b", HOME, FAR))
         expect(lease.is_lost, "the lease has a holder at each server")
+
+
+@open_bug("recover-04")
+@virtual
+async def test_a_far_operator_can_recover_a_rolled_back_store_that_is_in_use(world):
+    a, behind = await world.start("a", follow=False), await world.start("behind", follow=False)
+    earlier = world.bucket.read("head")
+    await a.db.put("saved", 1)
+    await a.db.close()
+    world.bucket.write("head", earlier)
+    Scribbler(behind, "since/", keys=1)
+    await asyncio.sleep(1)
+    world.bucket.distances_s["a"] = 0.2
+    with expect_no(Error, "412"):
+        await recover(a, discard=True)
+
+
+@open_bug("wrong-15")
+@virtual
+async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(world):
+    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+    lost = (await a.db.put("k", "lost")).commit
+    for _ in range(2):
+        world.bucket.delete("head")
+        await recover(b)
+    c = await world.start("c", follow=False)
+    assert not await c.db.get("k")
+    with suppress(HistoryGone):
+        await c.db.sync(to=lost)
+        raise Symptom("the wait succeeded")

@@ -1,13 +1,14 @@
 """Open bugs in when jobs start, and in what order."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from jobs.job_world import Starts, start_runner, until
 from lease_stage import TTL, heartbeats, take
 from open_bugs import expect, expect_no, open_bug, within
 
-from bucketlog import Unavailable
+from bucketlog import JobDefinition, Unavailable
 from bucketlog_lab.simulation import true_time, virtual
 
 HOUR_S, DAY_S = 3600, 86_400
@@ -89,3 +90,66 @@ async def test_the_last_runner_notices_in_time_that_a_host_of_runners_is_dead(wo
     crashed_at = true_time()
     await until(lambda: len(starts) == 2, 600)
     expect(true_time() - crashed_at < 5 + 5 + 2, f"at a TTL of 5 s the takeover took {true_time() - crashed_at:.0f} s")
+
+
+@open_bug("job-09")
+@virtual
+async def test_a_job_that_is_retried_by_hand_waits_for_its_code_that_timed_out(world):
+    running = []
+
+    async def like_a_thread(job):
+        running.append(job.attempt)
+        ends_at = true_time() + 100
+        while true_time() < ends_at:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+        running.remove(job.attempt)
+
+    me = await world.start("me")
+    for name in "ab":
+        await start_runner(world, name, {"job": JobDefinition(function=like_a_thread, timeout=2)})
+    await me.db.jobs.submit("job", id="x")
+    assert (await me.db.jobs.wait("x")).state == "failed"
+    await me.db.jobs.retry("x")
+    expect(not await within(30, lambda: len(running) > 1), "two attempts ran at once")
+
+
+@open_bug("hang-15")
+@virtual
+async def test_a_runner_whose_disk_is_full_stops_a_job_that_is_cancelled(world):
+    running = []
+
+    async def job(_):
+        running.append(True)
+        try:
+            await asyncio.sleep(HOUR_S)
+        finally:
+            running.clear()
+
+    me, runner = await world.start("me"), await start_runner(world, "runner", {"job": job}, ttl=5)
+    await me.db.jobs.submit("job", id="x")
+    await until(lambda: running)
+    runner.machine.set_free_bytes(0)
+    await me.db.put("large", world.bucket.random.randbytes(100_000).hex())
+    await me.db.jobs.cancel("x")
+    expect(await within(120, lambda: not running), "two minutes later its code still runs")
+
+
+@open_bug("job-36")
+@virtual
+async def test_a_backoff_is_not_cut_short_by_the_rounding_of_dates(world, monkeypatch):
+    times = []
+
+    async def failing(_):
+        times.append(true_time())
+        return {"fail": "on purpose"}
+
+    me, job = await world.start("me"), {"job": JobDefinition(function=failing, retries=1, backoff=10)}
+    await me.db.jobs.submit("job")
+    for name, rounding_s in ("down", -0.9), ("up", 0.9):
+        runner = await world.start(name)
+        monkeypatch.setattr(
+            runner.bucket, "time", lambda exact=runner.bucket.time, by=rounding_s: exact() and exact() + by
+        )
+        await runner.run(runner.db.work(job, max_jobs=1))
+    expect(times[1] - times[0] >= 10, f"a backoff of 10 s ended after {times[1] - times[0]:.1f} s")

@@ -28,6 +28,17 @@ async def main():
 
 asyncio.run(main())
 """
+RUNNER_THAT_KEEPS_THE_GIL = """
+import ctypes, pathlib
+import bucketlog
+
+def job(_):
+    pathlib.Path("started").touch()
+    ctypes.PyDLL(None).sleep(300)  # as a long sort or regular expression does
+
+with bucketlog.open() as db:
+    db.work({"job": job}, ttl=3)
+"""
 BUSY_UNTIL_TOLD = """
 import os
 open("started-" + os.environ["BUCKETLOG_JOB_ID"], "w")
@@ -62,3 +73,24 @@ def test_an_async_job_that_blocks_its_loop_times_out(cli):
         (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["true"]\n')
         cli.start("work", "--ttl", "3")
         expect(comes_true(20, lambda: db.jobs.show("x").has_ended), "20 s into a timeout of 1 s, it is still running")
+
+
+@open_bug("job-10", always_shows=False)
+def test_a_call_that_keeps_the_gil_costs_no_lease(cli):
+    cli("job", "submit", "job")
+    cli.start(command=[sys.executable, "-c", RUNNER_THAT_KEEPS_THE_GIL])
+    until((cli.folder / "started").exists)
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "again"]\n')
+    cli.start("work", "--ttl", "3")
+    expect(not comes_true(40, (cli.folder / "again").exists), "the job started again beside its first run")
+
+
+@open_bug("job-11")
+def test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start(cli):
+    (cli.folder / "mailer.py").write_text("open('sent', 'a').write('mail\\n')\nimport nowhere\n")
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\nfunction = "mailer:main"\nattempts = 1\n')
+    cli("job", "submit", "job")
+    for _ in range(2):
+        cli.start("work", "--until-idle").communicate(timeout=120)
+    runs = len((cli.folder / "sent").read_text().split())
+    expect(runs == 1, f"at attempts = 1 the module ran {runs} times")
