@@ -390,3 +390,39 @@ async def test_a_forced_recovery_takes_the_rest_of_a_place_whose_head_cannot_be_
         world.bucket.inject("internal", "GET", "head")
         await recover_to(behind, NEW, force=True, timeout=3)
         assert await records((await start_at(world, "c", NEW)).db) == expected
+
+
+@pytest.mark.parametrize("history", ["kept", "collected"])
+@virtual
+async def test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_commits(history):
+    with World(tuning=ON_REQUEST) as world:
+        [stale] = await idle(world, "stale")
+        a, b = await forked(world, 1, 0)
+        world.bucket.may_write = lambda _, key: key != "head"
+        with pytest.raises(Error):
+            await recover_to(a, None, timeout=2)
+        world.bucket.may_write = None
+        await fill(b.db, 10, prefix="since")
+        await b.db.snapshot()
+        if history == "collected":
+            await b.db.gc(keep_history=0)
+        expected = await records(b.db)
+        world.bucket.delete("head")
+        await recover_to(stale, None)
+        assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_long_rollback_disputes_only_the_rounds_since():
+    with World(tuning=ON_REQUEST) as world:
+        a, b, behind = await idle(world, "a", "b", "behind")
+        await fill(behind.db, 3)
+        await asyncio.sleep(2)  # dates tell nothing within a second
+        earlier = dict(world.bucket.objects)
+        await fill(a.db, 60, prefix="ours")
+        world.bucket.objects = earlier
+        await b.db.put("since", 1)
+        await recover_to(a, None, discard=True)
+        assert await records(behind.db) == await records(a.db)
+        with pytest.raises(Diverged):
+            await b.db.sync()

@@ -1,9 +1,11 @@
 """Open bugs in which a value outlives its erasure."""
 
+import pytest
 from copies.places import BACKUP, recover_to
 from maintenance.test_erasure import SECRET, holds_secret, objects_with_secret
 from open_bugs import expect, open_bug
 
+from bucketlog import OutcomeUnknown
 from bucketlog_lab.simulation import virtual
 
 
@@ -43,3 +45,19 @@ async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(world):
     await recover_to(a, BACKUP, force=True, discard=True)
     holding = [key for key, found in place.objects.items() if holds_secret(found.body)]
     expect(not holding, f"the value is in the live store, in {holding}")
+
+
+@open_bug("recover-07")
+@virtual
+async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded(world):
+    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+    await a.db.put("token", SECRET)
+    earlier = world.bucket.read("head")
+    await a.db.put("lost", 1)
+    world.bucket.write("head", earlier)
+    world.bucket.inject("internal", "PUT", "head")
+    with pytest.raises(OutcomeUnknown):
+        await recover_to(a, None, timeout=3)
+    world.bucket.heal()
+    await b.run(erase(b.db))
+    expect(not objects_with_secret(world), f"the value is still in {objects_with_secret(world)}")

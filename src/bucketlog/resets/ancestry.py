@@ -57,7 +57,10 @@ class Ancestry:
 
     def is_later(self, at: Position, than: Position) -> bool:
         """If so, `than` does not descend from `at`: neither the log's size nor a true time ever goes back."""
-        return at.log_bytes > than.log_bytes or than.time < at.time == self._clock.credible(at.time)
+        return at.log_bytes > than.log_bytes or self.is_dated_later(at, than)
+
+    def is_dated_later(self, at: Position, than: Position) -> bool:
+        return than.time < at.time == self._clock.credible(at.time)
 
 
 def stretch_of(frames: Sequence[Frame]) -> Stretch:

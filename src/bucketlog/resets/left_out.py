@@ -14,6 +14,8 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends
 from bucketlog.snapshots.folding import in_thread
 
+_CLOCK_LAG_S = 1.0
+
 
 class _Branch(Struct, frozen=True):
     url: str
@@ -42,11 +44,13 @@ class LeftOut:
     def note_remains(self, url: str, tip: Position, held: Position) -> None:
         """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
         is_ours = self._ancestry.has(tip.round, tip.chain)
-        if is_ours is None:
-            was_recovered_since = tip.round + RECOVERY_GAP <= held.round
+        if is_ours is None and tip.round + RECOVERY_GAP <= held.round:  # that recovery has dealt with what came before
+            is_ours = not self._ancestry.is_dated_later(tip, held)
+        elif is_ours is None:
             is_ahead = 0 < tip.round - held.round < RECOVERY_GAP  # an unfinished recovery's snapshot only seems so
-            is_ours = was_recovered_since or not (is_ahead or self._ancestry.is_later(tip, held))
-        if not is_ours:
+            is_ours = not (is_ahead or self._ancestry.is_later(tip, held))
+        is_noted = any(each.url == url and each.shared_round < tip.round <= each.tip.round for each in self._branches)
+        if not (is_ours or is_noted):
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
 
@@ -73,13 +77,13 @@ class LeftOut:
                 is_ours = False
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
         if is_ours is False or (is_ours is None and is_copy):
-            self._add(url, head)
+            self._add(url, head, held)
 
     def note_new_head(self, url: str, head: Head, before: Head | None, held: Position) -> None:
         """One that has come since the survey."""
         has_new_commits = not before or _state(before.position) != _state(head.position)
         if has_new_commits and not self._is_ours(head, held):
-            self._add(url, head)
+            self._add(url, head, held)
 
     def _is_ours(self, head: Head, held: Position) -> bool | None:
         at = head.position
@@ -103,8 +107,15 @@ class LeftOut:
             ((round, commit) for round, chain, commit in theirs if self._ancestry.has(round, chain)), default=(0, 0)
         )
 
-    def _add(self, url: str, head: Head) -> None:
-        self._branches.append(_Branch(url, head.position, self._shared(head)[0]))
+    def _add(self, url: str, head: Head, held: Position) -> None:
+        shared = self._shared(head)[0]
+        if not shared and self._ancestry.is_dated_later(head.position, held):
+            # What it had before the local copy's last round is from before the rollback. This guess proves nothing: a
+            # checkout that is at one of those rounds still keeps its copy.
+            dated = [(frame.round, frame.time) for frame in head.frames]
+            dated += [(ref.last_round, ref.last_time) for ref in head.index.segments]
+            shared = max((round for round, time in dated if time + _CLOCK_LAG_S < held.time), default=0)
+        self._branches.append(_Branch(url, head.position, shared))
 
     @property
     def commit(self) -> int | None:

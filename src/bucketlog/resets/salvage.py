@@ -201,9 +201,9 @@ class Salvage:
                 self.ancestry.add(applied[-1].position(checkout.store_id), applied)
 
     async def _cross(self, bridges: list[Head]) -> bool:
-        """By the newest that will do."""
+        """By the newest that will do. The store may have gone on without a recovery that never finished."""
         self._compare_spans()
-        for bridge in sorted(bridges, key=lambda bridge: -bridge.position.round):
+        for bridge in sorted(bridges, key=lambda it: (self._may_be_unfinished(it.position), -it.position.round)):
             held = self._checkout.position
             if self._may_be_of_use(bridge.position, held):
                 index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
@@ -215,9 +215,12 @@ class Salvage:
     def _may_be_of_use(self, at: Position, held: Position) -> bool:
         if at.lineage != held.lineage and self.first_rounds.get(at.lineage, at.round) <= held.round:
             return False  # that lineage began without the local copy
-        if at.round < held.round + RECOVERY_GAP or any(span.last >= at.round for span in self._spans):
-            return True
-        return at.digest != held.digest and self.ancestry.is_later(at, held)  # its recovery may never have finished
+        return not self._may_be_unfinished(at) or (at.digest != held.digest and self.ancestry.is_later(at, held))
+
+    def _may_be_unfinished(self, at: Position) -> bool:
+        """Whether it is a recovery's snapshot that no round is known to follow."""
+        is_followed = any(span.lineage == at.lineage or span.last >= at.round for span in self._spans)
+        return at.round >= self._checkout.position.round + RECOVERY_GAP and not is_followed
 
     async def _leap_to(self, head: Head) -> bool:
         checkout, held = self._checkout, self._checkout.position
