@@ -116,6 +116,23 @@ def test_a_stopped_tidier_only_delays_a_purge(tmp_path, is_asked_for):
     assert copy.files.state().purged_round == 5
 
 
+@pytest.mark.parametrize("neighbour", ["reads the old tables", "wins the first rewrite"])
+def test_a_neighbour_does_not_keep_a_purged_value_in_the_state_file(tmp_path, monkeypatch, neighbour):
+    log, copy, other = Log(), empty_copy(tmp_path), LocalCopy(tmp_path, Machine())
+    log.feed(copy, 200)
+    for value in b'"hunter2"', None:
+        copy.append([log.commit({b"secret": value, b"kept": b"1"})], {}, None)
+    copy.confirm(Confirmation(log.position, "etag", 1.0, history_round=log.position.round))
+    view = other.view() if neighbour == "reads the old tables" else None
+    if view is None:
+        tries = iter([lambda: False, copy.files.database.rewrite])
+        monkeypatch.setattr(copy.files.database, "rewrite", lambda: next(tries)())
+    assert b"hunter2" in (tmp_path / "state/log").read_bytes()
+    assert copy.purge()
+    assert b"hunter2" not in (tmp_path / "state/log").read_bytes()
+    assert everything(view or other.view()) == log.rows()
+
+
 def test_threads_and_processes_append_tidy_and_read_at_once(tmp_path):
     copy = empty_copy(tmp_path)
 

@@ -141,20 +141,25 @@ class Compactor:
                 files.consistently(self._flush)
             files.consistently(partial(self._fold, is_wanted=True, can_wait=can_wait))
         self._unpin_old_files()
-        if (state := files.state()).folded_round < history_round or not files.sweep():
+        if files.state().folded_round < history_round:
+            return
+        self._purge_state_file(history_round)  # first, since no neighbour's view needs its rounds
+        if not files.sweep():
             return
         remove_tree(files.folder / DOWNLOADS)
         sweep_workspaces(files.folder, files.env, older_than_s=0)
         for pool in machine_cache(files.env, files.folder), files.shared.pool:
             if pool:
                 pool.trim(0)
-        forget_through = min(state.base.round, database.last_round_stored_with(history_round))
-        while not database.swap(state := files.state(), state, forget_through=forget_through):
+        while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
             raise_if_stopped(files.closed)
-        if database.rewrite():
-            while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
-                raise_if_stopped(files.closed)
-            self._purge_at = 0.0
+        self._purge_at = 0.0
+
+    def _purge_state_file(self, history_round: int) -> None:
+        files, database = self._files, self._files.database
+        through = min(files.state().base.round, database.last_round_stored_with(history_round))
+        while not (database.swap(state := files.state(), state, forget_through=through) and database.rewrite()):
+            raise_if_stopped(files.closed)
 
     def _turn_to_flush(self, overdue: float) -> PoolClaim | None:
         """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores.
