@@ -14,6 +14,7 @@ from functools import partial
 import botocore.compat
 import botocore.credentials
 import pytest
+from bucket.aws_settings import in_seconds
 from bucket.scripted_server import refusal, reply
 
 from bucketlog.bucket import role_cache
@@ -272,6 +273,23 @@ async def test_a_failing_credential_process_is_not_quoted(keyless, aws, capfd, o
     answer = await bucket.get("k", **WAIT)
     assert answer.code == "NoCredentials"
     assert "hunter2" not in answer.detail + capfd.readouterr().err
+
+
+@run_either_way
+@pytest.mark.parametrize("variables", [{}, {"PYTHONPATH": "/users/own"}], ids=["unset", "set"])
+async def test_a_credential_process_gets_the_users_python_path(keyless, aws, other_setting, variables):
+    keys = '{"Version": 1, "AccessKeyId": "%s", "SecretAccessKey": "s"}'
+    (aws / "login").write_text(f"printf '{keys}' \"${{PYTHONPATH-unset}}\" | tr / -")
+    (aws / "config").write_text(f"[default]\ncredential_process=sh '{aws}/login'\n{other_setting}\n")
+    assert await keyless(**variables)[1]() == ("-users-own" if variables else "unset")
+
+
+@run_either_way
+async def test_a_programs_keys_are_used_though_this_machines_clock_has_passed_their_expiry(keyless, aws, other_setting):
+    keys = {"Version": 1, "AccessKeyId": "PRINTED", "SecretAccessKey": "s", "Expiration": in_seconds(-3600)}
+    (aws / "keys").write_text(json.dumps(keys))
+    (aws / "config").write_text(f"[default]\ncredential_process=cat '{aws}/keys'\n{other_setting}\n")
+    assert await keyless()[1]() == "PRINTED"
 
 
 @run_either_way

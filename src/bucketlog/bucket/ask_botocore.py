@@ -9,6 +9,7 @@ from typing import Any
 
 import botocore.session
 from botocore import exceptions
+from botocore.credentials import RefreshableCredentials
 from botocore.utils import JSONFileCache
 
 _NONE_FOUND = (
@@ -53,7 +54,11 @@ def look_up(
     were_rejected: bool,
     identity: str,
     profile: str | None,
+    python_path: str | None,
 ) -> object:
+    del os.environ["PYTHONPATH"]  # it was set for this program, and a `credential_process` is to have the user's
+    if python_path is not None:
+        os.environ["PYTHONPATH"] = python_path
     found: dict[str, object] = {}
     session = botocore.session.Session(profile=profile)
     if os.environ.get("AWS_REGION"):  # the CLI reads this variable, but botocore does not
@@ -100,6 +105,8 @@ def _keys(session: Any, were_rejected: bool, identity: str) -> dict[str, object]
         os.environ.setdefault("AWS_METADATA_SERVICE_NUM_ATTEMPTS", _METADATA_TRIES)
     for name in _CACHED_PROVIDERS if os.path.isabs(_CACHE_FOLDER) else ():  # with no home, it would be made here
         session.get_component("credential_provider").get_provider(name).cache = _Cache(identity, is_trusted)
+    # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
+    RefreshableCredentials._is_expired = lambda _: False  # botocore has no setting for it
     found = session.get_credentials()
     if found is None:
         return {"problem": _NONE_FOUND}

@@ -261,7 +261,7 @@ class Resolver:
     async def _ask_botocore(self, *question: object) -> _Found:
         """In a child, which takes its memory with it and can be stopped if it hangs."""
         script = os.path.join(os.path.dirname(__file__), "ask_botocore.py")
-        question += (self._environ.get(NAMED_PROFILE),)
+        question += self._environ.get(NAMED_PROFILE), self._environ.get("PYTHONPATH")
         command = [sys.executable, "-P", script, msgspec.json.encode(question).decode()]
         try:
             return msgspec.json.decode(await self._output_of(command, with_python_path(self._environ)), type=_Found)
