@@ -12,7 +12,7 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Error, Unavailable
+from bucketlog.errors import Conflict, Error, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end, shared_prefix
@@ -125,9 +125,15 @@ class Turn:
         await self.send(Request(Writes(tickets, [None] * len(tickets))), timeout_s)
 
     async def send(self, request: Request, timeout_s: float | None = None) -> None:
-        """One that changes only the queue."""
-        with as_errand():
-            await self._checkout.commit(request, timeout_s=timeout_s)
+        """One that changes only the queue. It rests on no read, so it is as good after a rewind."""
+        while True:
+            try:
+                with as_errand():
+                    await self._checkout.commit(request, timeout_s=timeout_s)
+                return
+            except Conflict:
+                if not self.left_s():
+                    raise
 
     def _tickets(self, view: LocalView) -> list[bytes]:
         return [row[0] for row in sorted(view.scan(self._queue, prefix_end(self._queue)), key=lambda row: row[2])]
