@@ -106,6 +106,22 @@ def test_opening_shuts_out_other_users_but_not_a_group_that_was_let_in(url, tmp_
     assert mode_of(tmp_path / ".bucketlog") == after
 
 
+def test_a_checkout_in_a_groups_folder_is_open_to_that_group(url, tmp_path):
+    bucketlog.init(url, tmp_path / "first")
+    (shared := tmp_path / "shared").mkdir()
+    shared.chmod(0o2775)
+    umask = os.umask(0o002)
+    try:
+        bucketlog.join(url, shared)
+        with bucketlog.open(shared) as db:
+            db.put("k", 1)
+    finally:
+        os.umask(umask)
+    assert mode_of(folder := shared / ".bucketlog") & 0o777 == 0o770
+    assert [path for path in folder.rglob("*") if not mode_of(path) & stat.S_IRGRP] == []
+    assert [path for path in (folder / "state").iterdir() if not mode_of(path) & stat.S_IWGRP] == []
+
+
 def test_a_dropped_database_ends_its_thread_once_its_feed_has_gone_too(url, tmp_path):
     bucketlog.init(url, tmp_path)
     others = set(threading.enumerate())

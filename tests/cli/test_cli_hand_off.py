@@ -178,8 +178,9 @@ def outage_at_its_swap(store, url, hold):
     yield
     store.wait_until_held()
     store.add_fault(Fault("outage"))
-    if hold == "hold_reply":
+    if hold != "hold":
         store.release()
+    if hold == "hold_reply":
         store.wait_until_held()
 
 
@@ -268,7 +269,7 @@ def test_a_living_callers_write_is_left_alone_and_leaves_no_note(cli, teammate, 
     assert len(list((cli.folder / ".bucketlog/sending").iterdir())) == 1  # the host's own
 
 
-@pytest.mark.parametrize("hold", ["hold", "hold_reply"])
+@pytest.mark.parametrize("hold", ["hold", "hold_reply", "slow_down"])  # the swap lands late, at once, or never
 @pytest.mark.parametrize("timeout", [12, 60, 3600], ids=["given back first", "given back while frozen", "kept"])
 def test_a_jobs_write_lands_once_if_the_job_is_frozen_for_an_outage(cli, teammate, store, url, hold, timeout):
     gate = "echo $$ > pid; mv pid started; until [ -e go ]; do sleep 0.05; done"

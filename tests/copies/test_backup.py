@@ -1,6 +1,7 @@
 """`backup`, and starting again from one with `recover --to`."""
 
 import asyncio
+from collections import Counter
 from itertools import count
 
 import pytest
@@ -61,6 +62,8 @@ async def test_a_later_backup_sends_only_what_is_new_and_forgets_what_the_store_
         world.bucket.requests.clear()
         assert (await a.db.backup(BACKUP)).objects == 0 and first.objects > 15
         assert not [sent for sent in world.bucket.requests if sent.method == "PUT"]
+        reads = Counter(sent.key for sent in world.bucket.requests if "/parts/" in sent.key)
+        assert set(reads.values()) == {1}  # to check the backup's own, and none of the store's
         b = await start_at(world, "b", BACKUP)
         await a.db.delete("attached")
         await a.db.snapshot()

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 from itertools import pairwise
 
 import pytest
@@ -9,8 +10,9 @@ from job_world import apply_and_start, end_as_old_runner, holds_left, start_runn
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs import keys, ledger, limits
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.holds import Limit
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation.loop import run, true_time
@@ -108,6 +110,26 @@ def test_a_limit_counts_running_jobs_binds_other_definitions_and_can_be_lifted(w
         assert deploys.order == ["first"]
         await apply_and_start(world, "lifted", deploys.definition(limit="none"))
         await until(lambda: deploys.most["all"] == 5, seconds=10)
+
+    run(scenario())
+
+
+def test_a_new_limit_is_set_at_the_first_try_and_counts_a_job_that_started_meanwhile(world):
+    deploys = Deploys()
+
+    async def scenario():
+        db = (await world.start("user")).db
+        await start_runner(world, "old branch", deploys.definition(), concurrency=4)
+        await db.commit(submit=[deploy("ending", seconds=10)])
+        await until(lambda: deploys.order)
+        setting = await checkout_of(db).read(partial(limits.setting, "deploy", Limit(1, None, 0)), 0)
+        await db.jobs.wait("ending")
+        await db.commit(submit=[deploy("first", seconds=60)])
+        await until(lambda: "first" in deploys.order)
+        await checkout_of(db).commit(setting)
+        await db.commit(submit=[deploy("second")])
+        assert (await db.jobs.wait("second", 100)).state == "done"
+        assert deploys.most["all"] == 1
 
     run(scenario())
 

@@ -157,6 +157,17 @@ async def test_promise_2_renewals_begin_while_the_grant_is_throttled():
 
 
 @virtual
+async def test_promise_2_renewals_alone_do_not_keep_a_lease_that_is_new():
+    with World() as world:
+        a = await world.start("a")
+        lease = await take(a)
+        world.bucket.inject("missing", "GET", "head")
+        hidden_at = true_time()
+        _, lost_at = await a.run(timed(lease.lost()))
+        assert TTL / 2 < lost_at - hidden_at <= TTL
+
+
+@virtual
 async def test_promise_2_renewals_alone_do_not_keep_a_lease():
     with World() as world:
         a = await world.start("a")
