@@ -1,0 +1,76 @@
+# Tests that were loosened after a failure
+
+A reading of the history found eight groups of tests that were made to ask less after they had failed. A model that wrote
+none of them judged whether each had been wrong. None was changed, so the last part of each section is still to do.
+Verdicts are by reading, except where a run is given.
+
+## loose-01: excuses for a second start
+
+Commits 9a3f688, 24604bf and c4cc7fd. **Those three changes were right, but the rule is too loose.** A dead process's claim can
+land late, starts are ordered by their grants, and a runner that is stopping may take one more lease.
+
+One failed request, however, excuses its process for 22 s, and a full disk excuses every runner. A `LeaseLost` in a
+job is excused if its process ever had any trouble. Chaos runs check no causes.
+
+To do: excuse a start only if that runner went without a renewal for its TTL, and check that in chaos runs too.
+
+## loose-02: `Corrupt` after a garbled reply
+
+**The tests were right to fail, and the excuse hid bugs,** such as [wrong-02](bug-wrong-02-verify-under-garbled-reads.md).
+A garbled reply is [no evidence of damage](false-reads.md). With the excuse taken out, the simulation's first 60 seeds
+pass. Chaos `mixed` was not tried without it. The excuse for a leap of the boot clock is sound, since to a holder that
+is a pause. `outcome` is exempt from the check of progress, which is right only once history has passed the write.
+
+To do: drop both excuses for `Corrupt` and run all the seeds. Narrow the exemption to `HistoryGone`.
+
+## loose-03: faults that the simulation leaves out
+
+Commit b750ff2. **The test was not wrong.** It said that nothing could show two dates a month ahead to be false, but the
+log's own times can. That is [loss-58](bug-loss-58-two-dates-ahead.md). Shutting writers out of a rolled-back bucket
+hid [loss-24](bug-loss-24-recover-discards-saved-writes.md), which is fixed and has tests of its own.
+
+To do: allow both dates to be ahead once loss-58 is fixed. Let writers in after a rollback, which needs a checker that
+knows two histories.
+
+## loose-04: a takeover while half of all requests fail
+
+Commit c8696f7. **The first test was wrong:** when requests fail at random, no bound holds for every run. But 3 late
+of 50 is looser than the promised 1 in 100. None of the 50 seeds is late now, and a late one must end within three TTLs.
+
+To do: allow 1 of 50, or use more seeds.
+
+## loose-05: the order of a backlog
+
+Commit 656587d. **The first test was not wrong.** "Within 6 places" gave way to "within 5 s" on a larger workload, which
+tests something else. The first test, unchanged, passes on today's code.
+
+To do: put it back beside the other.
+
+## loose-06: a paused writer, and short scripts
+
+Commit 45b91f2. **The test was not wrong.** A write that was paused at its swap ended unknown once history was dropped, and
+the test moved the pause. The trail has since gained verdicts, and `tests/maintenance/test_collected_verdicts.py` holds
+that case.
+
+Commit d08e288. **The test was not wrong.** It depended on chance, but what it met was
+[other-17](bug-other-17-no-snapshot-from-short-commands.md), and it was given a time that fits.
+
+To do: slow every part again once other-17 is fixed.
+
+## loose-07: three smaller cases
+
+- a5e53b8: **the check was wrong.** The operator moved the view's files, and it fails with an error and no wrong answer.
+  The excuse needs the very file to be in the copy that was set aside.
+- 536cd8a: **a promise was weakened,** to keep far writers from starving beside a 0.1.0 combiner. It no longer applies,
+  since 0.1.0 cannot write to a store in format 2.
+- bb982a1: **the benchmark hides a real cost.** A new fleet of over 1,000 polls above its budget until it is counted. The
+  manual says that counting takes up to two minutes.
+
+To do: report that first period's polls beside the rest.
+
+## loose-08: mutants that no test catches
+
+**These are gaps, and no test was loosened.** They are listed in [mutation](mutation.md#the-survivors). The second look
+before a revocation matters most, since without it a job could start twice.
+
+To do: a test in which an outage is noticed between a sweep and its revocation, and another before the grant is closed.
