@@ -71,6 +71,7 @@ To do: report that first period's polls beside the rest.
 ## loose-08: mutants that no test catches
 
 **These are gaps, and no test was loosened.** They are listed in [mutation](mutation.md#the-survivors). The second look
-before a revocation matters most, since without it a job could start twice.
+before a revocation matters most, since without it a job could start twice. With it taken out, the 91 tests
+of outages still pass.
 
 To do: a test in which an outage is noticed between a sweep and its revocation, and another before the grant is closed.
