@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -33,6 +33,17 @@ class Shell:
         process = subprocess.Popen(command, cwd=self.folder, text=True, process_group=0, **popen)
         self.started.append(process)
         return process
+
+    @contextmanager
+    def at_terminal(self, script):
+        ours, theirs = pty.openpty()
+        attach = "import os, signal, sys; os.login_tty(0); signal.signal(signal.SIGINT, signal.SIG_DFL)\n"
+        attach += "os.execvp('bash', ['bash', '-c', sys.argv[1]])"
+        self.started.append(subprocess.Popen([sys.executable, "-c", attach, script], stdin=theirs, cwd=self.folder))
+        try:
+            yield self.started[-1], ours
+        finally:
+            os.close(ours), os.close(theirs)
 
     def read(self, name):
         path = self.folder / name
@@ -188,18 +199,10 @@ def test_ctrl_c_ends_the_command_and_the_script_that_called_lock(shell, redirect
         "import sys, time; print(file=open(sys.argv[1], 'w'), flush=True); time.sleep(60)"
     )
     script = f"for site in eu us; do bucketlog lock x -- {sys.executable} deploy $site {redirection}; done"
-    ours, theirs = pty.openpty()
-    attach = "import os, signal, sys; os.login_tty(0); signal.signal(signal.SIGINT, signal.SIG_DFL)\n"
-    attach += "os.execvp('bash', ['bash', '-c', sys.argv[1]])"
-    shell.started.append(
-        bash := subprocess.Popen([sys.executable, "-c", attach, script], stdin=theirs, cwd=shell.folder)
-    )
-    try:
+    with shell.at_terminal(script) as (bash, keyboard):
         shell.read("eu")
-        os.write(ours, b"\x03")
+        os.write(keyboard, b"\x03")
         assert bash.wait(50) == -signal.SIGINT
-    finally:
-        os.close(ours), os.close(theirs)
     with bucketlog.open(shell.folder) as db:
         assert db.leases() == [] and not (shell.folder / "us").exists()
 
@@ -237,3 +240,20 @@ def test_the_command_can_use_the_terminal_and_be_suspended(shell, redirection):
         type_and_see(b"echo status $?\n", b"status 130")
     finally:
         os.close(ours), os.close(theirs)
+
+
+@pytest.mark.parametrize("command", ["sh -c 'exit 130'", "sh -c 'kill -INT $$' > log"])
+def test_a_status_of_130_without_ctrl_c_is_only_returned(shell, command):
+    (shell.folder / "caller").write_text("import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))")
+    with shell.at_terminal(f"{sys.executable} caller bucketlog lock x -- {command}") as (bash, _):
+        assert bash.wait(50) == 130
+
+
+def test_ctrl_c_spares_a_command_that_a_script_put_in_the_background(shell):
+    script = f"trap : INT; bucketlog lock x -- sh -c '{PATIENT}' 2> told & wait $!; wait $!"
+    with shell.at_terminal(script) as (bash, keyboard):
+        shell.read("pid")
+        os.write(keyboard, b"\x03")
+        assert "waiting for the command" in shell.read("told")
+        (shell.folder / "go").touch()
+        assert bash.wait(50) == 7

@@ -362,7 +362,7 @@ class AsyncDatabase(AsyncWrites):
         """What `bucketlog lock` does. It handles signals, so its event loop must be on the main thread."""
         from bucketlog.supervisor.locks import run_locked
 
-        return await run_locked(self._checkout, user_lease(name), command, ttl, wait_s(wait))
+        return (await run_locked(self._checkout, user_lease(name), command, ttl, wait_s(wait))).status
 
     async def _acquire(self, name: str, ttl: float, wait: float | None) -> Holding:
         from bucketlog.leases.acquire import acquire

@@ -60,6 +60,7 @@ class _Interruptible:
         signal.signal(signal.SIGURG, lambda *_: None)
         threading.Thread(target=self._nudge, args=[reading], name="bucketlog signals", daemon=True).start()
         sys.unraisablehook = self._on_unraisable
+        self._session.began_ignoring_sigint = signal.getsignal(signal.SIGINT) is signal.SIG_IGN
         for number in _SIGNALS:
             if number != signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:  # as under nohup
                 signal.signal(number, self._on_signal)

@@ -50,6 +50,7 @@ class Session:
         self.is_offline: bool = getattr(args, "offline", False)
         self.checkout: Checkout | None = None  # once it is open
         self.on_signal: Callable[[int], object] | None = None  # in place of interrupting the command
+        self.began_ignoring_sigint = False
         self.advice = ""  # what to do after an interruption
 
     @asynccontextmanager

@@ -56,6 +56,7 @@ async def run_child(
     pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
     on_lingering: Callable[[], None] = lambda: None,
+    on_terminal_back: Callable[[], None] = lambda: None,
 ) -> Exit:
     """How the command ended, once all of its processes are dead. It does not release the lease.
 
@@ -65,7 +66,8 @@ async def run_child(
 
     Setting `stop` sends SIGTERM and later SIGKILL, or to a frozen command only SIGKILL. The signal that `pass_on`
     gives is just sent. In the `foreground` the command also gets this process's terminal and inherited files.
-    `on_lingering` is called if it exits and leaves processes that have a grace to pass its output on.
+    `on_lingering` is called if it exits and leaves processes that have a grace to pass its output on, and
+    `on_terminal_back` if it had the terminal at its end.
     """
     supervisor = _Supervisor(checkout, holding, argv, on_lingering)
     try:
@@ -75,7 +77,7 @@ async def run_child(
             raise CannotStart(f"Could not start {argv[0]!r}: {error}.") from error
         return await supervisor.wait(stop or asyncio.Event(), pass_on)
     finally:
-        await to_the_end(supervisor.close())
+        await to_the_end(supervisor.close(on_terminal_back))
 
 
 class _Supervisor:
@@ -145,13 +147,13 @@ class _Supervisor:
             raise
         return exit
 
-    async def close(self) -> None:
+    async def close(self, on_terminal_back: Callable[[], None]) -> None:
         command = self._command
         self._relay.stop()
         await command.close()
         _supervised.discard(marker_of(self._path).name)
-        if self._terminal:
-            self._terminal.take_back()
+        if self._terminal and self._terminal.take_back():
+            on_terminal_back()
         remove_note(self._path)
         if not command.is_accounted_for:
             # Linux has killed the group already. After a long pause of ours, its number might be another's.

@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
@@ -24,6 +24,11 @@ INTERRUPTED = 130
 _LAST_CHANCE_S = 0.5  # for a grant that is in flight at an interrupt: one that we see, we can release
 
 
+class LockExit(NamedTuple):
+    status: int
+    is_by_ctrl_c: bool = False
+
+
 class _Interrupts:
     """The first signal drains, and the second stops. Enter it in an event loop on the main thread."""
 
@@ -31,6 +36,7 @@ class _Interrupts:
         self.drain = asyncio.Event()
         self.stop = asyncio.Event()
         self.termination: asyncio.Future[int] = asyncio.Future()  # the first signal, if it is passed on
+        self.saw_ctrl_c = False
         self._previous: dict[int, Any] = {}
 
     def __enter__(self) -> Self:
@@ -46,17 +52,23 @@ class _Interrupts:
             asyncio.get_running_loop().remove_signal_handler(number)
             signal.signal(number, previous)
 
+    def exit(self, status: int) -> LockExit:
+        return LockExit(status, status == INTERRUPTED and self.saw_ctrl_c)
+
     def _on_signal(self, number: int) -> None:
+        # A script's `&` leaves us in the foreground, and ignores SIGINT to say that Ctrl-C is not for us.
+        if number == signal.SIGINT and self._previous[number] is not signal.SIG_IGN and is_in_foreground():
+            self.saw_ctrl_c = True
         if not self.drain.is_set():
-            if number != signal.SIGINT or is_in_foreground():  # Ctrl-C is for the command too
+            if number != signal.SIGINT or self.saw_ctrl_c:  # Ctrl-C is for the command too
                 self.termination.set_result(int(number))
             self.drain.set()
         elif number != signal.SIGHUP:  # one closed terminal sends several
             self.stop.set()
 
 
-async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> int:
-    """The status to exit with. A first signal is passed on, but SIGINT only at a terminal. A second stops it."""
+async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: float, wait_s: float) -> LockExit:
+    """A first signal is passed on, but SIGINT only at a terminal. A second stops it."""
     if not argv:
         raise InvalidInput("Give a command to run under the lease.")
     fences = ambient_fences(checkout)
@@ -74,20 +86,27 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
             await asyncio.wait([acquiring, interrupted], return_when=asyncio.FIRST_COMPLETED)
             if not interrupts.drain.is_set():
                 interrupted.add_done_callback(_explain_draining)
-                return await _run(checkout, acquiring.result(), argv, interrupts)
+                return interrupts.exit(await _run(checkout, acquiring.result(), argv, interrupts))
             if (await asyncio.wait([acquiring], timeout=_LAST_CHANCE_S))[0] and not acquiring.exception():
                 await acquiring.result().abandon()
-            return INTERRUPTED
+            return interrupts.exit(INTERRUPTED)
         finally:
             watchdog.dismiss()  # a later command is to inherit this process's folder and limits as they are by then
             await stop(interrupted, acquiring)
 
 
 async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
-    holding = kept_through_outages(checkout, lease)
+    holding, had_terminal = kept_through_outages(checkout, lease), asyncio.Event()
     try:
         status, killed_by, _ = await run_child(
-            checkout, holding, argv, stdin=None, stop=interrupts.stop, pass_on=interrupts.termination, foreground=True
+            checkout,
+            holding,
+            argv,
+            stdin=None,
+            stop=interrupts.stop,
+            pass_on=interrupts.termination,
+            foreground=True,
+            on_terminal_back=had_terminal.set,
         )
     except CannotExecute as error:
         logger.warning("%s", error)
@@ -98,8 +117,9 @@ async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interr
             raise error.__cause__ from None  # it has an exit code of its own
         raise
     await holding.finish()
-    if killed_by == signal.SIGINT and not interrupts.drain.is_set() and is_in_foreground():
-        os.killpg(0, signal.SIGINT)  # the command had the terminal, so whoever called us has missed that Ctrl-C
+    if killed_by == signal.SIGINT and had_terminal.is_set() and not interrupts.drain.is_set():
+        interrupts.saw_ctrl_c = True
+        os.killpg(0, signal.SIGINT)  # whoever called us has missed it
     return INTERRUPTED if interrupts.stop.is_set() else status
 
 

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.leases import wait_s
 from bucketlog.api.results import LeaseInfo
 from bucketlog.checkout import Checkout
 from bucketlog.cli import text
@@ -29,8 +30,7 @@ _NOTICEABLE_WAIT_S = 1.0
     runs_child=True,
 )
 async def lock(session: Session) -> int:
-    from bucketlog.supervisor.commands import is_in_foreground
-    from bucketlog.supervisor.locks import INTERRUPTED
+    from bucketlog.supervisor.locks import run_locked
 
     args = session.args
     if (args.held_exit_code or 0) > 255:
@@ -39,13 +39,16 @@ async def lock(session: Session) -> int:
         (checkout := checkout_of(db)).expect_a_write()
         if os.isatty(STDERR):
             checkout.in_background(_explain_the_wait(session, checkout))
+        if session.began_ignoring_sigint:  # `run_locked` goes by that
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
         try:
-            status = await db.run_locked(args.name, args.child, ttl=args.ttl, wait=0 if args.no_wait else args.wait)
+            limit_s = wait_s(0 if args.no_wait else args.wait)
+            status, is_by_ctrl_c = await run_locked(checkout, user_lease(args.name), args.child, args.ttl, limit_s)
         except LeaseHeld as error:
             if args.held_exit_code is not None:
                 error.exit_code = args.held_exit_code
             raise
-    if status == INTERRUPTED and is_in_foreground():  # after Ctrl-C, a script goes on unless its command died of that
+    if is_by_ctrl_c:  # a script goes on unless its command died of that
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         signal.raise_signal(signal.SIGINT)
     return status
