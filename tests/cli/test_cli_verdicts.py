@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from shell import COMMAND, PATIENCE_S, next_event, until
 from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
 
+from bucketlog.jobs.relay import _STALLED_S
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 
 RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
@@ -142,8 +144,9 @@ def test_output_is_whole_although_nobody_reads_the_runners(cli, teammate):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only a busy filter is waited for")
-def test_a_filter_passes_on_what_the_job_printed(cli, teammate):
-    text = "exec > >(read -r first; sleep 0.3; echo $first; cat); echo one; echo two"
+@pytest.mark.parametrize("plumbing", ["exec > >(filter)", "mkfifo pipe; filter < pipe & exec > pipe"])
+def test_a_filter_passes_on_what_the_job_printed(cli, teammate, plumbing):
+    text = f"filter() {{ read -r first; sleep 0.3; echo $first; cat; }}; {plumbing}; echo one; echo two"
     define(cli, task={"command": ["bash", "-c", text]})
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
@@ -174,3 +177,25 @@ def test_a_filter_outlasts_a_pause_of_the_runner(cli, teammate):
     runner.terminate()
     runner.communicate(timeout=PATIENCE_S)
     assert "".join(part.text for part in teammate.jobs.logs("one")).split() == [str(n) for n in range(1, 14_001)]
+
+
+def test_a_runner_that_ends_waits_for_a_stalled_reader(cli, teammate):
+    define(cli, task=script("seq 300000"))
+    teammate.jobs.submit("task", "one")
+    runner = cli.start("work", "--quiet", "--until-idle")
+    assert teammate.jobs.wait("one", PATIENCE_S).state == "done"
+    with pytest.raises(subprocess.TimeoutExpired):
+        runner.wait(_STALLED_S)
+    assert runner.communicate(timeout=PATIENCE_S)[1].split() == [b"%d" % number for number in range(1, 300_001)]
+
+
+def test_a_signal_that_lock_passes_to_a_runner_is_not_taken_for_one_to_its_job(cli, teammate):
+    define(cli, task=script(f"{GATED}; exit 1"))
+    teammate.jobs.submit("task", "one")
+    lock = cli.start("lock", "x", "--", *COMMAND, "work")
+    until((cli.folder / "starts").exists)
+    lock.terminate()
+    until(lambda: [each.state for each in teammate.runners.list()] == ["draining"])
+    (cli.folder / "open").touch()
+    assert lock.wait(PATIENCE_S) == 0
+    assert outcomes(teammate.jobs.show("one")) == ["failed"]

@@ -225,3 +225,46 @@ async def test_a_runner_whose_disk_stays_full_does_not_keep_its_job(world, start
         assert (await db.jobs.show("one")).state == ("done" if has_heir else "pending")
     assert outcomes(await db.jobs.wait("one", timeout=60)) == ["lost"] * has_heir + ["done"]
     assert (await db.get("total")).value == 1
+
+
+def failing_after(trouble, starts):
+    async def fails(job):
+        starts.append(job.generation)
+        trouble()
+        raise ValueError("the reason")
+
+    return {"job": JobDefinition(function=fails, share_output=True)}
+
+
+@pytest.mark.parametrize("outage_s", [40, 50, 70])
+@virtual
+async def test_a_job_that_ends_in_an_outage_is_kept_while_its_output_is_held_up(world, outage_s):
+    def hold_up_output_alone():
+        world.bucket.heal()
+        world.bucket.inject("internal", "PUT", "output/")
+
+    def begin_outage():
+        if len(starts) == 1:
+            world.bucket.inject("internal")
+            asyncio.get_running_loop().call_later(outage_s, hold_up_output_alone)
+
+    db, starts = await director(world), []
+    for name in "one", "other":
+        await start_runner(world, name, failing_after(begin_outage, starts), ttl=10)
+    await db.jobs.submit("job", "one")
+    await asyncio.sleep(outage_s + 10)
+    assert (outcomes(await db.jobs.wait("one", timeout=300)), len(starts)) == (["failed"], 1)
+
+
+@pytest.mark.parametrize("how", ["stopped", "cancelled"])
+@virtual
+async def test_a_runner_that_must_end_saves_the_verdict_before_the_output(world, how):
+    db, starts = await director(world), []
+    await db.jobs.submit("job", "one")
+    jobs = failing_after(lambda: world.bucket.inject("internal", "PUT", "output/"), starts)
+    holder = await start_runner(world, "holder", jobs)
+    await until(lambda: starts)
+    await asyncio.sleep(2)
+    holder.control.stop() if how == "stopped" else holder.working.cancel()
+    await asyncio.wait([holder.working])
+    assert outcomes(await db.jobs.show("one")) == ["failed"]

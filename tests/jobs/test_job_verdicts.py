@@ -1,5 +1,6 @@
 """A job that has ended by itself keeps its verdict, although its runner's loop was too busy to see that in time."""
 
+import asyncio
 import sys
 import time
 from pathlib import Path
@@ -9,6 +10,8 @@ from job_world import outcomes
 from waiting import until
 
 import bucketlog
+from bucketlog import aio
+from bucketlog.jobs import relay as relaying
 from bucketlog.supervisor.children import _DeadlineRelay
 
 TIMEOUT_S = 1
@@ -33,3 +36,38 @@ def test_a_command_that_exits_in_time_is_done(url, tmp_path, monkeypatch, is_lea
         db.jobs.submit("job", "one")
         db.work({"job": bucketlog.JobDefinition(command=["sh", "-c", SCRIPT], timeout=TIMEOUT_S)}, until_idle=True)
         assert (outcomes(db.jobs.show("one")), db.get("total").value) == (["done"], 1)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only a busy filter is waited for")
+def test_a_command_is_done_although_its_runner_is_cancelled_while_a_filter_lingers(url, tmp_path, monkeypatch):
+    async def work_until_it_lingers():
+        lingering, note_exit = asyncio.Event(), relaying.Relay.note_exit
+        monkeypatch.setattr(relaying.Relay, "note_exit", lambda relay: (note_exit(relay), lingering.set()))
+        script = f"sleep 600 | (touch reading; cat) & until [ -e reading ]; do sleep 0.02; done; {SCRIPT}"
+        async with aio.open(tmp_path) as db:
+            await db.jobs.submit("job", "one")
+            working = asyncio.create_task(db.work({"job": bucketlog.JobDefinition(command=["sh", "-c", script])}))
+            await lingering.wait()
+            working.cancel()
+            await asyncio.wait([working])
+            assert (outcomes(await db.jobs.show("one")), (await db.get("total")).value) == (["done"], 1)
+
+    bucketlog.init(url, tmp_path)
+    asyncio.run(work_until_it_lingers())
+
+
+def test_brief_jobs_wait_for_a_slow_reader(url, tmp_path, monkeypatch):
+    read = bytearray()
+
+    def read_slowly(_, data):
+        time.sleep(len(data) / 20_000)
+        read.extend(data)
+
+    monkeypatch.setattr(relaying, "write_all", read_slowly)
+    monkeypatch.setattr(relaying, "_MOST_BYTES", 20_000)
+    monkeypatch.setattr(relaying, "_LAST_OUTPUT_WAIT_S", 0.001)
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        db.commit(submit=[{"name": "job"}] * 10)
+        db.work({"job": bucketlog.JobDefinition(command=["head", "-c", "10000", "/dev/zero"])}, until_idle=True)
+    assert read == bytes(100_000)

@@ -43,6 +43,7 @@ T = TypeVar("T")
 NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot and its completion, or `Conflict`
 
 FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
+_LAST_UPLOAD_S: Final = FAREWELL_S / 2  # the rest is for the completion, without which the job would run again
 _STRAGGLER_LOOK_S: Final = 1.0
 _BRIEF_S: Final = 1.0  # the longest that a busy slot stays in line, and so keeps its next job waiting
 
@@ -105,6 +106,7 @@ class LiveAttempt:
         self._stop = asyncio.Event()
         self._stopped_as: Outcome | None = None
         self._is_output_due, self._is_output_shared = job.share_output, False
+        self._is_too_late_to_upload = asyncio.Event()
 
     @property
     def is_unleased(self) -> bool:
@@ -185,6 +187,7 @@ class LiveAttempt:
     async def _give_up(self) -> None:
         """Hand back whatever its slot holds. If that fails, the lease expires by itself."""
         self._find_next, successor = None, self.successor
+        self._limit_upload()
         with suppress(Error, TimeoutError):
             try:
                 async with asyncio.timeout(FAREWELL_S):
@@ -244,6 +247,10 @@ class LiveAttempt:
         except CannotStart as error:
             runner.readiness.stand_aside(stored.name, str(error))
             return False
+        except asyncio.CancelledError:
+            if self._ending.is_lingering:  # its verdict comes once the grace is over
+                await asyncio.wait([running], timeout=FAREWELL_S)
+            raise
         finally:
             brevity.cancel()
             if self._stop.is_set() or not running.done():  # otherwise others' writes that borrowed its fence may finish
@@ -320,10 +327,25 @@ class LiveAttempt:
             except OSError as error:
                 self._runner.reporter.warn(f"Could not keep the output of the job {self.id!r}: {error}.")
 
+    def _limit_upload(self) -> None:
+        asyncio.get_running_loop().call_later(_LAST_UPLOAD_S, self._is_too_late_to_upload.set)
+
     async def _share_output(self) -> None:
-        """The completion waits for it through an outage, but not while the bucket takes other writes."""
-        if not (self._is_output_due and self._transcript.tail):
+        """Others take a job whose runner does not get its lease back promptly, so that cannot wait for the upload."""
+        if not (self._is_output_due and self._transcript.tail) or self._is_too_late_to_upload.is_set():
             return
+        uploading = asyncio.create_task(_race(self._upload_output(), until=self._is_too_late_to_upload))
+        try:
+            while True:
+                await _race(self._custody.lease.lost(), uploading)
+                if uploading.done() or not await self._custody.regain():
+                    break
+            await uploading
+        finally:
+            await stop(uploading)
+
+    async def _upload_output(self) -> None:
+        """The completion waits for it through an outage, but not while the bucket takes other writes."""
         for is_last in False, True:
             try:
                 await self._transcript.finish(self._custody.claim.first_generation, _short(self._ending.exception))
@@ -461,6 +483,7 @@ class LiveAttempt:
         try:
             await _race(self._runner.stopping.wait(), task)
             if not task.done():
+                self._limit_upload()
                 await asyncio.wait([task], timeout=FAREWELL_S)
             if not task.done():
                 raise self._checkout.client.unavailable("reach the log before this runner ended")

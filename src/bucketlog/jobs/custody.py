@@ -126,7 +126,10 @@ class Custody:
             if (job := await self._read()) is None:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
                 return entry.stored if entry else None
+            lease = self.lease
             stored, extra = await ending(job)
+            if self.lease is not lease:  # it was regained meanwhile, which changed the job's records
+                raise _TryAgain
             request = ledger.joined(extra, ledger.transition(job.entry, stored, ""), Request(expect=job.expect))
             if has_result and self._enclosing:
                 request = replace(request, fences=[await self._open_fence(fence) for fence in self._enclosing])

@@ -45,6 +45,7 @@ class Ending(Struct):
 
     transcript: Transcript
     is_own: bool = False  # the code ended before it was told to, however late the runner saw that
+    is_lingering: bool = False  # the command has exited, and what it left behind has a grace
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
@@ -97,7 +98,7 @@ class Executor:
             except OSError as error:
                 raise CannotStart(f"Could not prepare its process: {error}.") from error
             child = [sys.executable, "-Pum", "bucketlog.jobs.function_child", definition.function, str(unstarted)]
-            exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file)
+            exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file, ending)
             ending.exit_status = exit.status
             if exit.was_told_to_end:
                 return
@@ -107,6 +108,8 @@ class Executor:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
                 raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
             ending.is_own = True
+        if ending.transcript.tail:
+            await self.echo.catch_up(stop)
 
     def close(self) -> None:
         if self._bystander:
@@ -128,10 +131,12 @@ class Executor:
 
     def _living_bystander(self) -> "subprocess.Popen[bytes]":
         """An idle process. Only a signal to all of a service's processes ends it, and a job may handle that one."""
+        from bucketlog.supervisor.watchdog.family import BYSTANDER_SCRIPT
+
         if self._bystander is None or self._bystander.poll() is not None:
             self.close()
             self._bystander = subprocess.Popen(
-                ["/bin/sh", "-c", "read -r _"],
+                ["/bin/sh", "-c", BYSTANDER_SCRIPT],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
@@ -199,8 +204,13 @@ class Executor:
         stop: asyncio.Event,
         relay: Relay,
         result_file: ResultFile,
+        ending: Ending,
     ) -> "Exit":
         from bucketlog.supervisor.children import run_child
+
+        def on_lingering() -> None:
+            ending.is_lingering = True
+            relay.note_exit()
 
         env = {
             "BUCKETLOG_JOB_ID": job.id,
@@ -223,7 +233,7 @@ class Executor:
                 stdout=relay.writing,
                 stderr=relay.writing,
                 stop=stop,
-                on_lingering=relay.note_exit,
+                on_lingering=on_lingering,
             )
         finally:
             await relay.finish()

@@ -55,10 +55,16 @@ class Echo:
         with self._changed:
             return self._changed.wait_for(partial(self._has_reached, position), timeout_s)
 
+    async def catch_up(self, stop: asyncio.Event) -> None:
+        """Jobs that print too little to fill their pipes wait for a slow reader here, before their slots go on."""
+        position = self._taken - _MOST_BYTES // 4
+        while not (self.wait_for(position, 0) or stop.is_set()):
+            await asyncio.sleep(_LOOK_S)
+
     async def flush(self, control: WorkControl) -> None:
-        """For as long as someone reads, unless the runner is told to stop."""
+        """Waits even for a stalled reader, since this may be the only copy, unless the runner is told to stop."""
         position = self._taken
-        while not (self.wait_for(position, 0) or control.is_stopping):
+        while self._written < position and not control.is_stopping:
             await asyncio.sleep(_LOOK_S)
 
     def _has_reached(self, position: int) -> bool:

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+import stat
 import sys
 import time
 from contextlib import suppress
@@ -10,6 +11,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 WATCHDOG_NAME = b"bucketlog-watch"
+BYSTANDER_SCRIPT = b"read -r _ # bystander"  # of a runner, which takes its death for a signal to its jobs
 
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
@@ -183,7 +185,7 @@ def _list() -> list[Process]:
         with suppress(ValueError):
             pid, parent, group, state, *date, words = line.split(maxsplit=9)
             started_at = int(time.mktime(time.strptime(b" ".join(date).decode())))
-            name = WATCHDOG_NAME if _WATCHDOG_WORDS in words else b""
+            name = WATCHDOG_NAME if _WATCHDOG_WORDS in words else words
             processes.append(_Listed(started_at, int(pid), int(parent), int(group), state[:1], name))
     return processes
 
@@ -223,7 +225,7 @@ class Family:
         members = self._members(with_nested=False)
         self._signal_group(number)
         for member in members:
-            if member.group != self._group and member.name != WATCHDOG_NAME:
+            if member.group != self._group and member.name != WATCHDOG_NAME and not _is_bystander(member):
                 member.send(number)
 
     def freeze(self) -> None:
@@ -307,9 +309,15 @@ class Family:
         return False
 
 
+def _is_bystander(process: Process) -> bool:
+    """By its words. Reading `cmdline` can wait on a process's memory, so only a shell's is read."""
+    words = read_about(process.pid, "cmdline") if process.name == b"sh" else process.name
+    return words.rstrip(b"\0 ").endswith(BYSTANDER_SCRIPT)
+
+
 def _reads_pipe(process: Process) -> bool:
     with suppress(OSError):
-        return os.readlink(f"/proc/{process.pid}/fd/0").startswith("pipe:")
+        return stat.S_ISFIFO(os.stat(f"/proc/{process.pid}/fd/0").st_mode)
     return False
 
 
