@@ -70,6 +70,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The simulation](simulation.md) | How faults are searched and judged | |
 | [Chaos runs](chaos.md) | What real processes add | |
 | [The check from outside](promise-check.md) | What the manual alone promises | Decimals are now exact, repeated JSON fields are refused, and a transaction's timeout covers its wait for a turn. |
+| [Loosened tests](loosened-tests.md) | Which changes to failing tests were justified | |
 | [Mutation](mutation.md) | Which guards no test holds | The two state machines themselves are not mutated. |
 | [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | Peaks now come at random times. |
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
@@ -108,6 +109,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-23](bug-loss-23-recovery-finished-elsewhere.md) | a recovery that another checkout finishes keeps 0 of 10 commits | fixed |
 | [loss-24](bug-loss-24-recover-discards-saved-writes.md) | `recover --yes` drops writes that a rolled-back bucket confirmed | fixed |
 | [loss-25](bug-loss-25-lost-position-deletes-records.md) | a copy whose state is damaged passes for an empty folder | fixed |
+| [loss-26](bug-loss-26-revert-undoes-later-writes.md) | `revert` undoes later writes | fixed |
+| [loss-27](bug-loss-27-patch-null.md) | `patch` with `null` replaces the whole record | fixed |
 | [loss-28](bug-loss-28-exit-taken-for-timeout.md) | a job that exited 0 in time is recorded as timed out, and runs again | fixed |
 | [loss-29](bug-loss-29-empty-result.md) | a job with a result file of 0 bytes is done with nothing saved | fixed |
 | [loss-30](bug-loss-30-result-swept-away.md) | a job whose result was cleaned out of the temporary folder is done with nothing saved | fixed |
@@ -120,6 +123,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-37](bug-loss-37-rotted-backup.md) | `backup` exits 0 over a damaged part | fixed |
 | [loss-38](bug-loss-38-move-onto-rotted-backup.md) | a `move` onto a damaged backup gives a store that nobody can join | fixed |
 | [loss-39](bug-loss-39-backup-among-other-files.md) | `backup` writes among other people's files | fixed |
+| [loss-40](bug-loss-40-lifecycle-rule.md) | `init` and `doctor` pass a rule that expires the store | fixed |
 | [loss-41](bug-loss-41-garbled-read-erases-the-trail.md) | one garbled read in `gc` erases the trail | fixed |
 | [loss-42](bug-loss-42-hole-in-the-trail.md) | after false 404s, `gc` left a hole in the trail | fixed |
 | [loss-43](bug-loss-43-move-loses-output.md) | jobs that end around a move lose their shared output | fixed |
@@ -156,6 +160,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-14](bug-wrong-14-damaged-tail-goes-back.md) | one flipped bit takes offline reads back past the checkout's own write | fixed |
 | [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | partly fixed |
 | [wrong-16](bug-wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
+| [wrong-17](bug-wrong-17-absent-record-is-true.md) | `if db.get(key):` passes for an absent key | fixed |
+| [wrong-18](bug-wrong-18-repeated-option.md) | a repeated option keeps only its last value | fixed |
 | [wrong-19](bug-wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
 | [wrong-20](bug-wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
 | [wrong-21](bug-wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
@@ -165,6 +171,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-25](bug-wrong-25-empty-gzip.md) | a `.gz` file of 0 bytes was imported as no records | fixed |
 | [wrong-26](bug-wrong-26-thousands-dot.md) | as an `int`, the German `12.000` was stored as 12 | fixed |
 | [wrong-27](bug-wrong-27-export-escaped.md) | `export > f` changed values' bytes | fixed |
+| [wrong-28](bug-wrong-28-version-never-raised.md) | `pip install -U` keeps the old code | fixed |
 | [wrong-29](bug-wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
 | [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
 | [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | partly fixed |
@@ -181,19 +188,31 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | partly fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
+| [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
+| [job-15](bug-job-15-branch-raises-limit.md) | an old branch raises a limit, and a lowered one misses earlier jobs | fixed |
+| [job-16](bug-job-16-branch-ignores-paused-queue.md) | a branch runs a job whose queue is paused | fixed |
+| [job-17](bug-job-17-nested-worktree.md) | `work` in a nested worktree runs the outer folder's definitions | fixed |
+| [job-18](bug-job-18-cancelled-deploy-revived.md) | a filtered retry runs a deploy that a person cancelled | fixed |
+| [job-19](bug-job-19-report-before-retried-shard.md) | a report runs beside or before its retried shard | fixed |
+| [job-20](bug-job-20-lost-job-ends-done.md) | a `lost` build ends `done` after its cleanup has run | fixed |
 | [job-21](bug-job-21-retry-since.md) | `job retry --since` misses a job that a long dependency has just cancelled | fixed |
 | [job-22](bug-job-22-retry-drops-delay.md) | a delayed job that is retried with its dependency runs at once | fixed |
 | [job-23](bug-job-23-order-under-a-limit.md) | under a `limit`, a job from a checkout that is behind overtakes an earlier one | fixed |
+| [job-24](bug-job-24-new-limit-misses-a-claim.md) | two jobs run under a new `limit = 1` | fixed |
 | [job-25](bug-job-25-paused-queue-returning-runner.md) | a runner that was cut off at its claim starts a job of a paused queue | fixed |
 | [job-26](bug-job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
 | [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
 | [job-28](bug-job-28-wrong-date-starts-early.md) | wrong date starts early | open |
+| [job-29](bug-job-29-outage-fails-a-call.md) | an outage fails a job that is inside a call | fixed |
 | [job-30](bug-job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | partly fixed |
+| [job-31](bug-job-31-install-under-a-runner.md) | `pip install` under a runner fails or loses its jobs | fixed |
 | [job-32](bug-job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
 | [job-33](bug-job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
 | [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
 | [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
 | [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | partly fixed |
+| [leak-01](bug-leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
+| [leak-02](bug-leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
 | [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
 | [leak-04](bug-leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
 | [leak-05](bug-leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
@@ -203,8 +222,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [leak-09](bug-leak-09-post-beside-a-crowd.md) | beside a crowd of writers, an erased value stayed in its post | fixed |
 | [leak-10](bug-leak-10-oldest-segment-not-cut.md) | after false 404s, an erased value stayed in a segment | fixed |
 | [leak-11](bug-leak-11-erasure-in-the-checkout.md) | an erased value stayed in the checkout | fixed |
+| [leak-12](bug-leak-12-erasure-beside-a-follower.md) | beside a `follow`, an erased value stays in the checkout for 30 s | fixed |
 | [leak-13](bug-leak-13-forwarding-address.md) | after a move, an erased value stays in the old place's `head` | fixed |
 | [leak-14](bug-leak-14-refused-recovery.md) | an erased value stays in what a refused `recover` uploaded | fixed |
+| [leak-15](bug-leak-15-secret-in-a-job.md) | a secret in a job's arguments or output cannot be erased | fixed |
 | [leak-16](bug-leak-16-keys-in-the-workspace.md) | with no home folder, a role's keys were written into the workspace | fixed |
 | [leak-17](bug-leak-17-proxy-password.md) | an error printed part of the proxy's password | fixed |
 | [hang-01](bug-hang-01-copying-the-workspace.md) | a program that copies its own workspace is killed by SIGBUS | fixed |
@@ -212,13 +233,22 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-03](bug-hang-03-false-404s-restart-a-restore.md) | false 404s send a restore back to its snapshot | fixed |
 | [hang-04](bug-hang-04-move-beside-a-crowd.md) | a `move` beside a crowd crashes writers | fixed |
 | [hang-05](bug-hang-05-no-spare-descriptor.md) | a moment without a spare descriptor ends following or compaction | fixed |
+| [hang-06](bug-hang-06-join-on-a-slow-link.md) | a join on a slow link gives up while data arrives | fixed |
+| [hang-07](bug-hang-07-upload-through-a-tunnel.md) | a write of 2 MB is never saved through a slow link that buffers | fixed |
 | [hang-08](bug-hang-08-move-back-on-ceph.md) | with Ceph's traits, a move back to a cleared place never finishes | fixed |
+| [hang-09](bug-hang-09-stopped-inside-sqlite.md) | a process that is stopped inside SQLite blocks its checkout | fixed |
+| [hang-10](bug-hang-10-slow-listing.md) | when listings take 6 s, a dead runner's job never restarts | fixed |
+| [hang-11](bug-hang-11-deaf-combiner.md) | a combiner that cannot read the inbox starves all other writers | fixed |
+| [hang-12](bug-hang-12-prefix-deletes-stall-others.md) | one caller's prefix deletes hold others up | fixed |
+| [hang-13](bug-hang-13-date-goes-back.md) | when the bucket's date goes back, puts end unknown for 30 s | fixed |
+| [hang-14](bug-hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
 | [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | partly fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | open |
 | [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
+| [hang-21](bug-hang-21-forked-children.md) | forked children hang | fixed |
 | [hang-22](bug-hang-22-unpicklable-error.md) | an error that could not be unpickled hung a process pool | fixed |
 | [hang-23](bug-hang-23-feed-opened-in-an-outage.md) | a feed opened in an outage raised the same error for ever | fixed |
 | [hang-24](bug-hang-24-closing-a-feed.md) | `feed.close()` from another thread raised, and the reader waited on | fixed |
@@ -226,20 +256,32 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-26](bug-hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
 | [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | `work --until-idle` waits for a delayed job that a rewind has cancelled | fixed |
 | [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | partly fixed |
+| [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | partly fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
+| [other-03](bug-other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
 | [other-04](bug-other-04-after-running-shards.md) | after running shards | open |
+| [other-05](bug-other-05-limit-on-a-busy-job.md) | setting a limit on a busy job ends the runner | fixed |
 | [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | open |
 | [other-07](bug-other-07-conflict-before-the-timeout.md) | contended transactions got `Conflict` before their timeout | fixed |
+| [other-08](bug-other-08-rewind-ends-a-transaction.md) | a rewind ends a contended transaction at once | fixed |
 | [other-09](bug-other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |
 | [other-10](bug-other-10-stale-keys-for-renewals.md) | a lease was lost for stale keys while the process's writes worked | fixed |
+| [other-11](bug-other-11-gevent.md) | under gevent no renewal is sent | fixed |
 | [other-12](bug-other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
 | [other-13](bug-other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
+| [other-14](bug-other-14-quiet-watch.md) | a quiet `watch` cannot resume as it advises | fixed |
+| [other-15](bug-other-15-many-watches.md) | beside 500 watches, the process's own put waits 6 s | fixed |
+| [other-16](bug-other-16-slow-neighbour.md) | a join waits 31 s for a slow neighbour's download | fixed |
 | [other-17](bug-other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
+| [other-18](bug-other-18-shared-with-a-group.md) | the manual's way to share a checkout with a group does not work | fixed |
 | [other-19](bug-other-19-polling-goes-on.md) | with `follow=False`, polling goes on after a wait | fixed |
+| [other-20](bug-other-20-rejected-cached-keys.md) | rejected cached keys are never replaced by a command | fixed |
+| [other-21](bug-other-21-credential-process.md) | a `credential_process` inherits our `PYTHONPATH`, and cannot prompt | fixed |
 | [other-22](bug-other-22-credential-source-environment.md) | `--profile` with `credential_source = Environment` exited 7 | fixed |
 | [other-23](bug-other-23-expired-keys-reported-late.md) | expired keys took the whole timeout to be reported | fixed |
+| [other-24](bug-other-24-keys-under-a-fast-clock.md) | valid keys are unusable on a machine that is two hours ahead | fixed |
 | [other-25](bug-other-25-new-traits.md) | writes failed for a minute after new `traits` were uploaded | fixed |
 | [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
@@ -256,6 +298,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
+| [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | open |
+| [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | open |
+| [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | open |
+| [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | open |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
@@ -264,6 +310,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
 | [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
 | [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
+| [operator-05](bug-operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | open |
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
 | [recover-01](bug-recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
 | [recover-02](bug-recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
@@ -271,9 +318,20 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | partly fixed |
 | [recover-05](bug-recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
 | [recover-06](bug-recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
+| [recover-07](bug-recover-07-unfinished-recovery.md) | the snapshot of a recovery that never finished outranks later commits, and escapes erasure | partly fixed |
+| [recover-08](bug-recover-08-long-rollback.md) | after a long rollback and one write, checkouts that are only behind exit 10 | fixed |
 | [recovery-01](bug-recovery-01-overtaken-move.md) | a `move` that a recovery has overtaken says that the store is live at its target | fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |
+| [refused-03](bug-refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
+| [runners-01](bug-runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
+| [runners-02](bug-runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |
+| [runners-03](bug-runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | fixed |
+| [runners-04](bug-runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
+| [runners-05](bug-runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | fixed |
+| [runners-06](bug-runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
+| [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
+| [runners-08](bug-runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
 | [streams-01](bug-streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |
 | [streams-02](bug-streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
 | [streams-03](bug-streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
