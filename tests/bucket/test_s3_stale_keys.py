@@ -132,3 +132,10 @@ async def test_a_failing_program_is_waited_out_only_if_it_has_worked(start, aws,
     env.skipped_s = 4000
     answer = await bucket.get("k", **WAIT)
     assert isinstance(answer, Unknown) and (answer.hint, answer.code) == (hint, "NoCredentials")
+
+
+async def test_a_program_that_fails_once_is_asked_again_before_anything_is_denied(start, aws):
+    issue(aws, "key")
+    script = f"cd {shlex.quote(str(aws))}; test -e tried && cat keys || {{ touch tried; false; }}"
+    (aws / "config").write_text(f"[default]\ncredential_process = sh -c {shlex.quote(script)}\n")
+    assert isinstance(await start().get("k", **WAIT), Fetched)

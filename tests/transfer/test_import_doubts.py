@@ -204,3 +204,10 @@ def test_streams_that_lack_some_methods_still_serve(url, tmp_path):
     with bucketlog.open(tmp_path) as db, tarfile.open(tmp_path / "dump.tar", "r|") as archive:
         assert db.import_file(archive.extractfile(archive.next())).records == 1
         assert db.export(sink := Counting()).records == 1 and sink.size == len(lines)
+
+
+def test_a_tsv_that_escapes_its_quotes_is_refused_if_a_cell_looks_like_rows(tuning):
+    rows = [["id", "note", "z"], ["a", 'say "hi"', "x"], ["b", "p\tq\nr\ts", "y"]]
+    csv.writer(text := io.StringIO(), delimiter="\t").writerows(rows)
+    with pytest.raises(InvalidInput, match="--quoting double"):
+        imported(text.getvalue().encode(), tuning, key="id")

@@ -36,6 +36,7 @@ LOOKUP_GAP_S = 2.0  # the least time between two look-ups
 
 _LEAST_RECALLED_LIFE_S = 300.0
 _LASTING_DENIAL_S = 15.0  # a missing object may be denied too, and a look-up may ask for a code
+_HICCUP_S = 1.0
 _RECALLED = "cache"
 _PROGRAM = "custom-process"  # it may go by anything, so its keys serve no other process
 
@@ -202,6 +203,9 @@ class Resolver:
         region, identity, is_afresh = self._named_region, identity_digest(self._environ), self._were_rejected
         try:
             found = await self._look_up(identity)
+            if found.problem and found.source == _PROGRAM and self._looked_up_at == -math.inf:
+                await asyncio.sleep(_HICCUP_S)  # this failure would count as a denial
+                found = await self._look_up(identity)
             if found.route and region == self._named_region:
                 self.settings = Settings(parse_endpoint(found.route[0], "The endpoint's URL"), *found.route[1:])
         except InvalidInput as error:

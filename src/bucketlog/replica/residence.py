@@ -34,7 +34,8 @@ async def has_remains(client: BucketClient) -> bool:
     """Whether the place shows any trace of a store. An anchor alone is left by an `init` that got no further."""
     for trace in names.HEAD, names.LINEAGES, names.INBOX, names.HEARTBEATS:
         async for entries in client.pages(trace):
-            if any(entry.key != names.ANCHOR and (entry.key == trace or trace.endswith("/")) for entry in entries):
+            keys = (entry.key for entry in entries if not entry.key.startswith(trace + names.PROBES))  # `doctor`'s
+            if any(key != names.ANCHOR and (key == trace or trace.endswith("/")) for key in keys):
                 return True
     # The anchor shows up a listing that is falsely empty.
     return bool(await client.listed(names.ANCHOR)) and len(await client.whole_listing(names.LINEAGES)) != 1

@@ -27,6 +27,7 @@ _DELIMITERS: Final = ",;\t|"
 _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
 _CELL_WITH_QUOTE: Final = re.compile(rb'(?:^|\t)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"\t\n]++("))', re.MULTILINE)
+_ESCAPING_CELL: Final = re.compile(rb'(?:^|\t)"[^"\t\n]++""', re.MULTILINE)  # as only a writer that quotes makes one
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
 
@@ -139,7 +140,7 @@ def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect,
         _check_quotes(sample, dialect)
     except BadLine as error:
         may_close_later = isinstance(error, Unclosed) and len(sample.data) >= _SAMPLE_BYTES
-        is_stray |= isinstance(error, BadQuotes) and not may_close_later
+        is_stray |= isinstance(error, BadQuotes) and not (may_close_later or _ESCAPING_CELL.search(sample.data))
     if is_stray and _are_rows(io.BytesIO(sample.data), dialect):
         dialect = replace(dialect, quoting="none")
     return dialect, chain(held, chunks)
