@@ -3,7 +3,9 @@
 import asyncio
 import multiprocessing
 import os
+import pickle
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -193,6 +195,103 @@ def test_work_that_is_started_unfenced_is_no_part_of_the_block(db, stack, tmp_pa
             hand_on(tmp_path, "free")
         (tmp_path / "go").touch()
         assert wait_for(tmp_path / "free") == "saved"
+
+
+def test_a_program_gets_no_lease_that_another_thread_holds(db, stack, tmp_path):
+    def hold():
+        with pytest.raises(LeaseLost), db.lease("x") as lease:
+            (tmp_path / "held").touch()
+            wait_for(tmp_path / "free.up")
+            close_behind_its_back(db, lease)
+            db.put("noticed", 1)
+
+    join = started(threading.Thread(target=hold))
+    wait_for(tmp_path / "held")
+    stack.enter_context(subprocess.Popen(argv(tmp_path, "free")))
+    join()
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "free") == "saved"
+
+
+def test_os_system_can_still_be_pickled(db):
+    with db.lease("x"):
+        assert pickle.loads(pickle.dumps(os.system)) is os.system
+
+
+def test_a_block_that_returns_lets_go_the_program_of_a_forked_child(db, stack, tmp_path):
+    with db.lease("x"):
+        child = multiprocessing.get_context("fork").Process(target=subprocess.run, args=[argv(tmp_path, "late")])
+        stack.callback(started(child))
+        wait_for(tmp_path / "late.up")
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "late") == "saved"
+
+
+def test_a_pool_outlasts_the_block_that_made_it_and_raised(db, stack, tmp_path):
+    with suppress(ValueError), db.lease("x"):
+        pool = stack.enter_context(multiprocessing.get_context("spawn").Pool(1))
+        raise ValueError
+    (tmp_path / "go").touch()
+    with db.lease("y"):
+        pool.apply(step, (tmp_path, "next"))
+    assert wait_for(tmp_path / "next") == "saved"
+
+
+@pytest.mark.parametrize("way", ["thread pool", "program"])
+def test_a_loss_that_only_the_release_finds_still_fences_the_work(db, stack, tmp_path, monkeypatch, way):
+    hand_on = ways_to_hand_on(way, stack)
+    with pytest.raises(LeaseLost), db.lease("x") as lease:
+        hand_on(tmp_path, "late")
+        wait_for(tmp_path / "late.up")
+        held, finish = lease._lease, lease._lease.finish
+
+        async def finish_after_a_break():
+            await db._inner._checkout.commit(closing(held.grant))
+            await finish()
+
+        monkeypatch.setattr(held, "finish", finish_after_a_break)
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "late") == "LeaseLost"
+
+
+def test_a_block_in_a_job_lets_its_work_go_if_it_returns_while_suspended(db, stack, tmp_path):
+    hand_on = ways_to_hand_on("thread pool", stack)
+
+    def job(_):
+        with db.lease("x") as lease:
+            hand_on(tmp_path, "late")
+            lease._lease.lease.stop("it lapsed")
+
+    db.jobs.submit("j")
+    db.work({"j": job}, until_idle=True)
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "late") == "saved"
+
+
+@pytest.mark.parametrize("way", ["add_done_callback", "apply_async", "a worker's program", "deleted notes"])
+def test_a_lost_lease_fences_what_follows_from_its_work(db, stack, tmp_path, way):
+    threads, begun = (
+        stack.enter_context(ThreadPool(1) if way == "apply_async" else ThreadPoolExecutor()),
+        tmp_path / "a",
+    )
+    with pytest.raises(LeaseLost), db.lease("x") as lease:
+        if way == "add_done_callback":
+            threads.submit(wait_for, begun).add_done_callback(lambda _: step(tmp_path, "late"))
+        elif way == "apply_async":
+            threads.apply_async(wait_for, [begun], callback=lambda _: step(tmp_path, "late"))
+        elif way == "a worker's program":
+            pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+            pool.submit(subprocess.run, argv(tmp_path, "late"))
+        else:
+            stack.enter_context(subprocess.Popen(argv(tmp_path, "late")))
+        begun.touch()
+        wait_for(tmp_path / "late.up")
+        close_behind_its_back(db, lease)
+        db.put("noticed", 1)
+    if way == "deleted notes":
+        shutil.rmtree(tmp_path / ".bucketlog/leases")
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "late") == "LeaseLost"
 
 
 def test_a_program_is_fenced_though_the_disk_takes_no_deadline_file(db, stack, tmp_path, monkeypatch):

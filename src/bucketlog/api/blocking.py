@@ -25,7 +25,7 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
-from bucketlog.leases.fences import fenced_by
+from bucketlog.leases.fences import inside, new_block
 from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.protocol.documents import encode_key
 
@@ -243,15 +243,18 @@ class Database(Writes):
 
         try:
             lease = self._thread.run(acquire())
-            with fenced_by(checkout, lease):
+            with inside(block := new_block(checkout, lease)):
                 yield Lease(AsyncLease(checkout, lease), self._thread)
+                if self._inner._open_checkout:
+                    self._thread.run(lease.goes_on_after(0))  # one that is only suspended is not lost
         except BaseException:
             if granted and self._inner._open_checkout:
                 self._thread.run(granted[0].abandon())
             raise
         if not self._inner._open_checkout:
             lease.check()
-        self._thread.run(lease.finish())
+        with block.releasing():
+            self._thread.run(lease.finish())
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

@@ -38,7 +38,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
 from bucketlog.errors import Corrupt, Diverged, Error, HistoryGone, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
-from bucketlog.leases.fences import ambient_fences, fenced_by, own_fences
+from bucketlog.leases.fences import ambient_fences, fenced_by, inside, new_block, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
 from bucketlog.protocol.documents import (
     encode_key,
@@ -325,12 +325,14 @@ class AsyncDatabase(AsyncWrites):
         checkout = self._checkout
         lease = await self._acquire(name, ttl, wait)
         try:
-            with fenced_by(checkout, lease):
+            with inside(block := new_block(checkout, lease)):
                 yield AsyncLease(checkout, lease)
+                await lease.goes_on_after(0)  # one that is only suspended is not lost
         except BaseException:
             await lease.abandon()
             raise
-        await lease.finish()
+        with block.releasing():
+            await lease.finish()
 
     def unfenced(self) -> AbstractContextManager[None]:
         """A block whose writes to this store are no part of the work under any lease that this process holds.

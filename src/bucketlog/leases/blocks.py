@@ -3,7 +3,8 @@
 import mmap
 import os
 import threading
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from enum import IntEnum
 from typing import TYPE_CHECKING, NamedTuple
@@ -58,6 +59,17 @@ class Block:
                 for is_certain, note in self._notes.items():
                     note.end(lets_go=not self.binds(is_certain))
 
+    @contextmanager
+    def releasing(self) -> Iterator[None]:
+        """After it has ended. The release may be the first to hear of a loss, and then its work is bound again."""
+        try:
+            yield
+        except LeaseLost as error:
+            if self.pid == os.getpid():
+                self._ending[0] = _Ending.NONE
+                self.end(error)
+            raise
+
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
         """For another process. Empty once it binds no more."""
         from bucketlog.leases.block_notes import BlockNote, Stamped
@@ -110,6 +122,18 @@ def possible_blocks() -> list[Block]:
     claimed, stores = {block.scope for block in own_blocks()}, {parent.store_id for parent in origin.get().parents}
     blocks = dict.fromkeys([*origin.get().likely, *open_blocks.copy()])
     return [it for it in blocks if it.scope not in claimed and it.store_id not in stores and it.binds(is_certain=False)]
+
+
+def likely_blocks() -> list[Block]:
+    """Of the possible ones, those that started its thread."""
+    likely = origin.get().likely
+    return [block for block in possible_blocks() if block in likely] if likely else []
+
+
+def blocks_as_parents(borrowed: Iterable[Block] = ()) -> list[ParentLease]:
+    """For a process that the caller starts: its own, and those `borrowed`."""
+    own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
+    return [*origin.get().parents, *own, *(it for block in borrowed for it in block.as_parent(is_certain=False))]
 
 
 def not_opted_out(blocks: list[Block]) -> list[Block]:

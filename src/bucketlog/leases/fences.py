@@ -13,7 +13,17 @@ from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
 from bucketlog.errors import LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.ancestry import inherited_leases
-from bucketlog.leases.blocks import Block, entered, not_opted_out, open_blocks, origin, own_blocks, possible_blocks
+from bucketlog.leases.blocks import (
+    Block,
+    blocks_as_parents,
+    entered,
+    likely_blocks,
+    not_opted_out,
+    open_blocks,
+    origin,
+    own_blocks,
+    possible_blocks,
+)
 from bucketlog.leases.grants import lease_key
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
@@ -59,14 +69,23 @@ class PlainFence(NamedTuple):
 @contextmanager
 def fenced_by(checkout: Checkout, fence: Fence | None) -> Iterator[None]:
     """Fence this thread's or task's writes to the store, and the process's unclaimed ones. None opts out of both."""
-    block = Block(checkout, fence, _scope(checkout))
-    if fence:
+    with inside(new_block(checkout, fence)):
+        yield
+
+
+def new_block(checkout: Checkout, fence: Fence | None) -> Block:
+    return Block(checkout, fence, _scope(checkout))
+
+
+@contextmanager
+def inside(block: Block) -> Iterator[None]:
+    if block.fence:
         from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
 
         wrap_standard_library()
     try:
         entered.set((*entered.get(), block))
-        if fence:
+        if block.fence:
             open_blocks[block] = None
         yield
     except BaseException as error:
@@ -156,6 +175,7 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
 
 
 def _before_fork() -> None:
+    blocks_as_parents(likely_blocks())  # only this process can keep the deadline files for the child's programs
     for block in open_blocks.copy():
         block.share_ending()
 

@@ -14,12 +14,22 @@ from types import ModuleType
 from typing import Any, Final
 
 from bucketlog.leases.ancestry import inherited_leases, note_program
-from bucketlog.leases.blocks import Origin, entered, not_opted_out, origin, own_blocks, possible_blocks
+from bucketlog.leases.blocks import (
+    Origin,
+    blocks_as_parents,
+    entered,
+    likely_blocks,
+    not_opted_out,
+    origin,
+    own_blocks,
+    possible_blocks,
+)
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 
 Function = Callable[..., Any]
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
+_FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
 _POPEN_ENV: Final = 10  # its place among the arguments
 
 _wrapped: set[tuple[object, str]] = set()
@@ -27,35 +37,35 @@ _wrapping = threading.RLock()
 
 
 def wrap_standard_library() -> None:
-    """A module of pools that is not loaded yet has no pool, and one that a block makes gets that block's leases."""
+    """It loads the modules of pools, since a block may be the first to use one."""
+    import multiprocessing.pool
     import multiprocessing.process
     import subprocess
+    from concurrent.futures import Future
 
     _wrap(threading.Thread, "start", _start_thread)
-    with suppress(RuntimeError):  # once the main thread has ended, it can be neither loaded nor used
-        from concurrent.futures import ThreadPoolExecutor
+    with suppress(RuntimeError):  # once the main thread has ended, they can be neither loaded nor used
+        from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
         _wrap(ThreadPoolExecutor, "submit", _submit)
-    _wrap(getattr(sys.modules.get("concurrent.futures.process"), "ProcessPoolExecutor", None), "submit", _submit)
+        _wrap(ProcessPoolExecutor, "submit", _submit)
+    _wrap(Future, "add_done_callback", _add_callback)
+    _wrap(multiprocessing.pool.Pool, "__init__", _make_pool)
     for method in _POOL_METHODS:
-        _wrap(getattr(sys.modules.get("multiprocessing.pool"), "Pool", None), method, _submit)
+        _wrap(multiprocessing.pool.Pool, method, _submit_with_callbacks if method.endswith("_async") else _submit)
     _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
     _wrap(subprocess.Popen, "__init__", _start_program)
     _wrap(os, "system", _start_shell)
 
 
-def blocks_as_parents(*, only_own: bool = False) -> list[ParentLease]:
-    """For a process that the caller starts."""
-    own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
-    possible = [] if only_own else [it for block in possible_blocks() for it in block.as_parent(is_certain=False)]
-    return [*origin.get().parents, *own, *possible]
-
-
-def _wrap(owner: object, name: str, wrapper: Function) -> None:
+def _wrap(owner: type | ModuleType, name: str, wrapper: Function) -> None:
     with _wrapping:
-        if isinstance(owner, type | ModuleType) and (owner, name) not in _wrapped:
+        if (owner, name) not in _wrapped:
             original = getattr(owner, name)
-            setattr(owner, name, wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs)))
+            wrapped = wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
+            if isinstance(owner, ModuleType):
+                wrapped.__module__ = owner.__name__  # where `pickle` looks for it
+            setattr(owner, name, wrapped)
             _wrapped.add((owner, name))
 
 
@@ -71,6 +81,11 @@ def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any
         entered.set(before[1])
 
 
+def _run_in_worker(parents: list[ParentLease], function: Function, /, *args: Any, **kwargs: Any) -> Any:
+    wrap_standard_library()  # this process may have taken no lease
+    return _run_for(Origin(parents=tuple(parents)), function, *args, **kwargs)
+
+
 class _Work:
     """A function that was handed to a pool."""
 
@@ -82,12 +97,14 @@ class _Work:
         return _run_for(self._origin, self._function, *args, **kwargs)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if parents := _run_for(self._origin, blocks_as_parents):
-            return partial, (_run_for, Origin(parents=tuple(parents)), self._function)
+        if parents := _run_for(self._origin, lambda: blocks_as_parents(possible_blocks())):
+            return partial, (_run_in_worker, parents, self._function)
         return partial, (self._function,)
 
 
 def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
+    if isinstance(pool, getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ())):
+        return original(pool, *args, **kwargs)  # a subinterpreter cannot load bucketlog
     if args:
         args = _Work(args[0]), *args[1:]
     elif "func" in kwargs:
@@ -95,9 +112,30 @@ def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> A
     return _run_for(Origin(starts_worker=True), original, pool, *args, **kwargs)
 
 
+def _as_callback(function: Any) -> Any:
+    return _Work(function) if callable(function) and (own_blocks() or origin.get().parents) else function
+
+
+def _submit_with_callbacks(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
+    kwargs = {name: _as_callback(it) if name.endswith("callback") else it for name, it in kwargs.items()}
+    return _submit(original, pool, *args[:_FIRST_CALLBACK], *map(_as_callback, args[_FIRST_CALLBACK:]), **kwargs)
+
+
+def _add_callback(original: Function, future: object, fn: Function) -> None:
+    original(future, _as_callback(fn))
+
+
+def _make_pool(original: Function, /, *args: Any, **kwargs: Any) -> None:
+    token = origin.set(origin.get()._replace(starts_worker=True))
+    try:
+        original(*args, **kwargs)
+    finally:
+        origin.reset(token)
+
+
 def _start_thread(original: Function, thread: threading.Thread) -> None:
     came_from = origin.get()
-    likely = (*(it for it in possible_blocks() if it in came_from.likely), *not_opted_out(own_blocks()))
+    likely = (*likely_blocks(), *not_opted_out(own_blocks()))
     if (likely or came_from.parents) and thread.ident is None:
         run = thread.run
 
@@ -114,7 +152,7 @@ class _Inheritance:
     """A process that is spawned, and not forked, takes on the leases as it unpickles this."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        parents = blocks_as_parents(only_own=True)
+        parents = [] if origin.get().starts_worker else blocks_as_parents()
         return (_inherit, (parents,)) if parents else (tuple, ())
 
 
@@ -128,7 +166,7 @@ def _start_process(original: Function, process: Any) -> None:
 
 
 def _start_program(original: Function, popen: Any, /, *args: Any, **kwargs: Any) -> None:
-    if parents := blocks_as_parents():
+    if parents := blocks_as_parents(likely_blocks()):
         is_positional = len(args) > _POPEN_ENV
         given = args[_POPEN_ENV] if is_positional else kwargs.get("env")
         env = {os.fsdecode(name): value for name, value in (os.environ if given is None else given).items()}
@@ -143,7 +181,7 @@ def _start_program(original: Function, popen: Any, /, *args: Any, **kwargs: Any)
 
 
 def _start_shell(original: Function, command: Any) -> Any:
-    if parents := blocks_as_parents():
+    if parents := blocks_as_parents(likely_blocks()):
         import shlex
 
         fences = shlex.quote(_joined(parents))

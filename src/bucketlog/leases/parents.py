@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -98,8 +99,10 @@ class InheritedFence:
             stamp = msgspec.json.decode(Path(parent.deadline_file).read_bytes(), type=Stamp)
         except (OSError, ValueError) as error:
             if parent.is_block and isinstance(error, FileNotFoundError):
-                self._is_let_go = True
-                return Stamp(self._env.boot_id(), 0, math.inf, math.inf), True
+                # A block removes only its file. Where the folder is gone too, or out of sight, the log alone judges.
+                self._is_let_go = self._is_let_go or os.path.isdir(os.path.dirname(parent.deadline_file))
+                generation = 0 if self._is_let_go else self._asked_under
+                return Stamp(self._env.boot_id(), generation, math.inf, math.inf), True
             raise self._lost("it has ended, or its deadline file cannot be read") from error
         is_resumed = stamp.can_resume and stamp.generation > parent.generation
         if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):

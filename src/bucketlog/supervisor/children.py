@@ -20,9 +20,9 @@ from bucketlog.environment import BOOT_VARIABLE, Environment, boot_id, boot_name
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.job_clock import CLOCK_VARIABLE, Winding
 from bucketlog.leases.ancestry import marker_content
+from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.fences import inherited_fences, parent_leases
 from bucketlog.leases.grants import TOO_LATE, lease_lost
-from bucketlog.leases.handing_on import blocks_as_parents
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note, write_note
 from bucketlog.leases.parents import FENCES_VARIABLE, InheritedFence, ParentLease, encode_parents
@@ -173,7 +173,7 @@ class _Supervisor:
         own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
-            FENCES_VARIABLE: encode_parents([*parent_leases(self._checkout), *blocks_as_parents(only_own=True), own]),
+            FENCES_VARIABLE: encode_parents([*parent_leases(self._checkout), *blocks_as_parents(), own]),
             BOOT_VARIABLE: boot_name(),
             **({CLOCK_VARIABLE: str(marker_of(self._path))} if has_clock else {}),
         }
