@@ -299,10 +299,18 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
-| [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | open |
+| [fences-01](bug-fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
+| [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
+| [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | partly fixed |
+| [fences-04](bug-fences-04-program-of-a-forked-child.md) | a forked child's program is refused after the block has returned | fixed |
+| [fences-05](bug-fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | partly fixed |
 | [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | open |
 | [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | open |
-| [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | open |
+| [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | partly fixed |
+| [fences-09](bug-fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | partly fixed |
+| [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | partly fixed |
+| [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
+| [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |

@@ -1,13 +1,15 @@
 # fences-02: a process pool's work hands no lease on
 
-State: open
+State: fixed
 
 Found by: the tester of the fixes to fences, a model.
 
-Showed: Programs and threads that a process pool's work starts may not be fenced.
+Showed: A program that a spawned worker started overwrote the next holder's record.
 
-Cause: The worker has the leases only in a context variable, and never wraps the standard library.
+Cause: The worker had the leases only in a context variable, and never wrapped the standard library.
 
-No fix has been made. Meanwhile: Write from the work itself.
+Fix: It wraps it before it runs work that has leases.
 
-Test: `test_a_program_that_a_process_pools_work_starts_is_fenced`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_a_lost_lease_fences_what_follows_from_its_work` in `tests/leases/test_handed_on_work.py`.

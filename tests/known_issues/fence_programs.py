@@ -3,12 +3,9 @@
 The work is to put `k`, once the block has ended.
 """
 
-import multiprocessing
 import shlex
-import subprocess
 import sys
 import time
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from os import system
 from pathlib import Path
@@ -16,7 +13,6 @@ from pathlib import Path
 import bucketlog
 
 STEP = [sys.executable, __file__, "write"]
-SPAWN = multiprocessing.get_context("spawn")
 
 
 def until(condition):
@@ -45,13 +41,6 @@ def lost_block(db):
         until(Path("waiting").exists)
         db.break_lease("x")
         until(lambda: lease.is_lost)
-
-
-def step_of_a_pool(db):
-    pool = ProcessPoolExecutor(1, SPAWN)
-    with lost_block(db):
-        pool.submit(subprocess.run, STEP)
-    return pool
 
 
 def system_bound_early(db):

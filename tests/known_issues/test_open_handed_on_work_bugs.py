@@ -29,11 +29,6 @@ def saves(cli, url, monkeypatch):
     return run
 
 
-@open_bug("fences-02")
-def test_a_program_that_a_process_pools_work_starts_is_fenced(saves):
-    expect(not saves("step_of_a_pool"), OVERWROTE)
-
-
 @open_bug("fences-08")
 def test_a_program_that_is_started_by_an_imported_system_is_fenced(saves):
     expect(not saves("system_bound_early"), OVERWROTE)

@@ -16,11 +16,13 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import bucketlog
 from bucketlog import LeaseLost
+from bucketlog.bucket.credentials import Resolver
 from bucketlog.leases import block_notes
 from bucketlog.leases.grants import closing
 
@@ -211,6 +213,12 @@ def test_a_program_gets_no_lease_that_another_thread_holds(db, stack, tmp_path):
     join()
     (tmp_path / "go").touch()
     assert wait_for(tmp_path / "free") == "saved"
+
+
+def test_the_look_up_of_credentials_gets_no_lease(db):
+    resolver = SimpleNamespace(_env=db._inner._checkout.env)
+    with db.lease("x"):
+        assert asyncio.run(Resolver._output_of(resolver, ["/bin/sh", "-c", "echo $BUCKETLOG_FENCES"], {})) == b"\n"
 
 
 def test_os_system_can_still_be_pickled(db):

@@ -1,6 +1,7 @@
 """Keys to sign with, kept fresh, and the settings that go with them: read directly if plain, or else by botocore."""
 
 import asyncio
+import contextvars
 import copy
 import math
 import os
@@ -286,7 +287,10 @@ class Resolver:
 
     async def _output_of(self, command: list[str], environ: Mapping[str, str], stderr: int | None = None) -> bytes:
         stdin = None if os.isatty(0) else subprocess.DEVNULL  # a source may ask for a code, but not eat piped records
-        with subprocess.Popen(command, env=environ, stdin=stdin, stdout=subprocess.PIPE, stderr=stderr) as child:
+        child = contextvars.Context().run(  # an empty one, so that it is handed none of the caller's leases
+            lambda: subprocess.Popen(command, env=environ, stdin=stdin, stdout=subprocess.PIPE, stderr=stderr)
+        )
+        with child:
             try:
                 output, _ = await self._env.offload(lambda: child.communicate(timeout=LOOKUP_TIMEOUT_S))
             finally:
