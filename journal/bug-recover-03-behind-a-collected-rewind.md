@@ -1,6 +1,6 @@
 # recover-03: after `recover`, a checkout behind a collected rewind exits 10
 
-State: fixed
+State: partly fixed
 
 **Found by** the tester of the fixes to `recover`, a model.
 
@@ -9,9 +9,10 @@ recovered.
 
 **Cause.** What was left of other-12: nothing named that checkout's lineage any more.
 
-**Fix.** After a recovery, an unknown lineage from before every known fork is only too old to compare. The trail
-decides, or the checkout keeps its old copy and catches up.
+**Fix.** It catches up if the trail or its records prove it. Letting it catch up without proof caused salvage-04, and was
+undone. So it still exits 10 behind a forgotten recovery, or a gap in the trail.
 
-**Cost.** Such a checkout that holds lost writes keeps them in `kept/`, with a warning, where it used to be refused.
+**Cost.** None known.
 
-**Test.** In `tests/copies/test_left_out.py`, `test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_up`.
+**Test.** `test_the_trail_vouches_for_a_checkout_behind_a_lineage_that_nothing_names_any_more`, in
+`tests/copies/test_left_out.py`. The one in `tests/known_issues/test_open_recovery_refusals.py` is expected to fail.

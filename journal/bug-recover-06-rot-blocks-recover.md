@@ -10,7 +10,7 @@ State: fixed
 **Cause.** A failed read proves nothing, and there was no way to say that the object is lost. A place whose `head` could
 not be read was passed over whole.
 
-**Fix.** With `--discard`, an object that fails for a whole timeout while listings work counts as lost. `--force` takes
+**Fix.** With `--discard`, it looks for a way past an object that fails for a whole timeout (see salvage-02). `--force` takes
 the segments and snapshots of a place whose `head` is listed but cannot be read.
 
 **Cost.** A place that is down is waited for twice.

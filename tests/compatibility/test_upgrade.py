@@ -183,15 +183,21 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
 
 
+def set_old_history(world, history_s):
+    stored = world.bucket.read("head")
+    index = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
+    payload = index.payload.replace(pack(head_of(world).index.history_s), pack(history_s))
+    world.bucket.write("head", stored[:at] + wrap(Kind.INDEX, index.store_id, index.lineage, payload, 1))
+
+
+@pytest.mark.parametrize("is_set_during_the_wait", [False, True])
 @virtual
-async def test_the_history_setting_outlives_head_from_the_upgrade_on():
+async def test_the_history_setting_outlives_head_from_the_upgrade_on(is_set_during_the_wait):
     async with released() as (world, _):
-        stored, year_s = world.bucket.read("head"), 365 * 86400.0
-        index = unwrap_first(Kind.INDEX, stored[(at := stored.rindex(b"BKLG")) :])
-        payload = index.payload.replace(pack(head_of(world).index.history_s), pack(year_s))
-        world.bucket.write("head", stored[:at] + wrap(Kind.INDEX, index.store_id, index.lineage, payload, 1))
+        year_s = 365 * 86400.0
+        set_old_history(world, 2 * 86400.0 if is_set_during_the_wait else year_s)
         owner = await world.start("owner", follow=False)
-        await owner.db.upgrade(force=True)
+        await owner.db.upgrade(force=not is_set_during_the_wait, on_wait=lambda _: set_old_history(world, year_s))
         world.bucket.delete("head")
         await recover(owner)
         assert head_of(world).index.history_s == year_s

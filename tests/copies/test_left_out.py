@@ -1,6 +1,7 @@
 """A recovery keeps every commit that it comes across, or refuses until it is told to discard them."""
 
 import asyncio
+import random
 
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
@@ -297,15 +298,18 @@ async def test_a_head_that_cannot_be_compared_is_not_taken_for_an_earlier_state(
 
 
 @virtual
-async def test_a_rewind_since_the_state_that_came_back_is_no_other_history():
+async def test_a_state_that_came_back_from_before_a_rewind_is_in_doubt_until_it_may_discard():
     with World(tuning=ON_REQUEST) as world:
         [a] = await idle(world, "a")
         await fill(a.db, 4, keys=1)
         earlier = dict(world.bucket.objects)
         await a.db.rewind(1)
         await fill(a.db, 60, prefix="later")
-        world.bucket.objects = earlier
-        assert (await recover_to(a, None)).abandoned_commit is None
+        world.bucket.objects, held = earlier, await kept_records(a)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, None)
+        await recover_to(a, None, discard=True)
+        assert await joined_records(world) == held
 
 
 @pytest.mark.parametrize("old_place", ["healthy", "without its head"])
@@ -326,19 +330,15 @@ async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_delete
         assert (await recover_to(a, BACKUP, force=old_place == "healthy")).abandoned_commit is None
 
 
-@pytest.mark.parametrize("reset", ["rewind", "recovery"])
 @virtual
-async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_up(reset):
-    with World(tuning=ON_REQUEST) as world:
+async def test_the_trail_vouches_for_a_checkout_behind_a_lineage_that_nothing_names_any_more():
+    with World() as world:
         a, asleep = await idle(world, "a", "asleep")
         await asleep.db.put("first", 1)
         await fill(a.db, 2)
-        if reset == "rewind":
-            await a.db.rewind(2)
-        else:
-            world.bucket.delete("head")
-            await recover_to(a, None)
-        await fill(a.db, 50)
+        await a.db.rewind(2)
+        for number in range(3):
+            await a.db.put(f"large/{number}", random.Random(number).randbytes(14_000).hex())
         await a.db.snapshot(full=True)
         await a.db.gc(keep_history=0)
         world.bucket.delete("head")
@@ -426,3 +426,99 @@ async def test_a_long_rollback_disputes_only_the_rounds_since():
         assert await records(behind.db) == await records(a.db)
         with pytest.raises(Diverged):
             await b.db.sync()
+
+
+@pytest.mark.parametrize("folder", ["", "segments", "parts"])
+@virtual
+async def test_a_recovery_that_may_discard_drops_no_commit_over_a_failed_read(folder):
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = await idle(world, "a", "behind")
+        await fill(a.db, 30)
+        if folder != "segments":
+            await a.db.snapshot()
+            await a.db.gc(keep_history=0)
+        world.bucket.delete("head")
+        for key in world.bucket.keys("lineages/"):
+            if f"/{folder}" in key:
+                world.bucket.inject("internal", "GET", key)
+        with pytest.raises(Unavailable, match="delete it"):
+            await recover_to(behind, None, discard=True, timeout=3)
+        assert world.bucket.read("head") is None
+        world.bucket.heal()
+        assert (await recover_to(behind, None)).salvaged_commits > 20
+
+
+@virtual
+async def test_a_second_recovery_does_not_go_back_to_what_the_first_discarded():
+    with World(tuning=ON_REQUEST) as world:
+        [stale] = await idle(world, "stale")
+        a, _ = await forked(world, 3, 5)
+        expected = await kept_records(a)
+        await recover_to(a, None, discard=True)
+        world.bucket.delete("head")
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(stale, None)
+        await recover_to(a, None)
+        assert await joined_records(world) == expected
+
+
+@pytest.mark.parametrize("key", ["shared", "new"])
+@virtual
+async def test_a_head_that_comes_back_after_a_recovery_keeps_its_commits(key):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("shared", 1)
+        await a.db.put(key, 2)
+        lost = world.bucket.read("head")
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        world.bucket.write("head", lost)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(b, None)
+
+
+@virtual
+async def test_a_later_lineage_is_not_taken_for_an_ancestor():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("shared", 1)
+        await a.db.sync()
+        world.bucket.objects.clear()
+        await recover_to(a, None)
+        await a.db.put("saved", 1)
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        with pytest.raises(Diverged):
+            await a.db.sync()
+
+
+@pytest.mark.parametrize("earlier", [1, 30])  # with 30, the names of segments show its lineage
+@virtual
+async def test_a_second_recovery_does_not_forgive_a_checkout_that_the_first_left_out(earlier):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await fill(a.db, earlier)
+        objects = dict(world.bucket.objects)
+        await b.db.put("saved", 1)
+        world.bucket.objects = objects
+        for _ in range(2):
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        with pytest.raises(Diverged):
+            await b.db.sync()
+
+
+@pytest.mark.parametrize("key", ["shared", "new"])
+@virtual
+async def test_a_write_since_a_rollback_past_a_rewind_is_seen_though_the_date_went_back_too(key):
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await a.db.put("shared", 1)
+        earlier = dict(world.bucket.objects)
+        await fill(a.db, 3)
+        await a.db.rewind(3)
+        await fill(a.db, 60, prefix="later")
+        world.bucket.objects, world.bucket.clock_error_s = earlier, -120
+        await (await world.start("since", follow=False)).db.put(key, 2)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, None)

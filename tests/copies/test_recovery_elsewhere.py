@@ -243,14 +243,17 @@ async def test_a_move_that_a_recovery_elsewhere_overtakes_does_not_report_succes
         assert open_places(world) == [THIRD]
 
 
-@pytest.mark.parametrize("at", [0, 5, 40, -1])
+@pytest.mark.parametrize("at", [0, 5, 40, -1, "zeroed", "emptied"])
 @virtual
 async def test_a_damaged_forwarding_address_is_not_taken_for_a_damaged_store(at):
     with World(tuning=ON_REQUEST) as world:
         a, stale = [await world.start(name, follow=False) for name in ("a", "stale")]
         await a.db.move(NEW)
         address = bytearray(world.bucket.read("head"))
-        address[at] ^= 1
+        if isinstance(at, int):
+            address[at] ^= 1
+        else:
+            address = bytes(len(address) if at == "zeroed" else 0)
         world.bucket.write("head", bytes(address))
         before = everything(world)
         for target in None, HOME, THIRD:

@@ -70,7 +70,8 @@ class Upgrader:
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
             await in_lanes(grants, self._stop_renewals, _HEARTBEAT_LANES)
-            await self._checkout.update(lambda view: setting.first_note(view, head.index), max_staleness_s=None)
+            index = (await self._checkout.head()).index  # an older release may have changed it during the wait
+            await self._checkout.update(lambda view: setting.first_note(view, index), max_staleness_s=None)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise

@@ -4,7 +4,7 @@ from bucketlog.errors import Diverged
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 
 WAY_OUT = (
     "Nothing was changed. Save its records with `bucketlog export --offline`, "
@@ -56,6 +56,16 @@ def require_ancestor(held: Position, head: Head) -> bool:
                 f"commit {child.fork.commit} without {'its later' if is_past_fork else 'some of its'} commits"
             )
     return False
+
+
+def require_known_forks(held: Position, head: Head) -> None:
+    """For a copy that nothing proves a prefix: a recovery that the index has forgotten may have left it out."""
+    ids = [lineage.id for lineage in head.index.lineages]
+    if held.lineage not in ids:
+        raise diverged(f"the bucket does not know its lineage, {held.lineage.hex()}")
+    forks = [lineage.fork for lineage in head.index.lineages[ids.index(held.lineage) + 1 :] if lineage.fork]
+    if forks and forks[0].round >= held.round + RECOVERY_GAP:
+        raise diverged(f"it is at commit {held.commit}, and nothing shows that an earlier recovery kept its commits")
 
 
 def _may_be_forgotten(held: Position, lineages: list[Lineage]) -> bool:

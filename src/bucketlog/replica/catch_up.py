@@ -120,6 +120,8 @@ class CatchUp:
         is_prefix = divergence.has_same_records(held, head) or await is_on_trail(self._client, head, held)
         if is_prefix is False:
             raise divergence.other_history(held)
+        if is_prefix is None:
+            divergence.require_known_forks(held, head)
         return bool(is_prefix)
 
     async def keep_copy(self) -> None:

@@ -41,13 +41,14 @@ class LeftOut:
             except Diverged:
                 self._proofs[earlier.position] = False
 
-    def note_remains(self, url: str, tip: Position, held: Position) -> None:
+    def note_remains(self, url: str, tip: Position, held: Position, stored_at: float) -> None:
         """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
         is_ours = self._ancestry.has(tip.round, tip.chain)
         if is_ours is None and tip.round + RECOVERY_GAP <= held.round:  # that recovery has dealt with what came before
             is_ours = not self._ancestry.is_dated_later(tip, held)
         elif is_ours is None:
-            is_ahead = 0 < tip.round - held.round < RECOVERY_GAP  # an unfinished recovery's snapshot only seems so
+            # A recovery's snapshot is of no account only if the store went on without it.
+            is_ahead = tip.round > held.round and (tip.round - held.round < RECOVERY_GAP or stored_at > held.time)
             is_ours = not (is_ahead or self._ancestry.is_later(tip, held))
         is_noted = any(each.url == url and each.shared_round < tip.round <= each.tip.round for each in self._branches)
         if not (is_ours or is_noted):
@@ -70,13 +71,13 @@ class LeftOut:
                 with suppress(Missing, DamagedObject):
                     theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
                     is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
-                    if not is_ours and head.position.lineage != held.lineage:  # a rewind brings old records back
-                        is_ours = None
             except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
                 logger.warning("%s could not be compared with this checkout: %s", url, error)
                 is_ours = False
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
-        if is_ours is False or (is_ours is None and is_copy):
+        # So may a `head` that a recovery left behind.
+        was_left = not is_closed and head.position.round + RECOVERY_GAP <= held.round
+        if is_ours is False or (is_ours is None and (is_copy or was_left)):
             self._add(url, head, held)
 
     def note_new_head(self, url: str, head: Head, before: Head | None, held: Position) -> None:

@@ -1,7 +1,5 @@
 """What a recovery's index says of the past, so that checkouts which are only behind catch up, and no others."""
 
-import math
-
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.position import Position
@@ -16,7 +14,7 @@ def best_index(indexes: list[Index], held: Position) -> Index | None:
     return max(indexes, key=merit, default=None)
 
 
-def ancestors(index: Index | None, salvage: Salvage, disputed: tuple[int, int] | None) -> list[Lineage]:
+def ancestors(index: Index | None, salvage: Salvage, held: Position, disputed: tuple[int, int] | None) -> list[Lineage]:
     """Checkouts on a lineage that is left out will be refused, and keep their files."""
     known, passed = index.lineages if index else [], salvage.ancestry.lineages
     if shared := [number for number, lineage in enumerate(known, 1) if lineage.id in passed]:
@@ -25,7 +23,7 @@ def ancestors(index: Index | None, salvage: Salvage, disputed: tuple[int, int] |
         known = [lineage for lineage in known if not lineage.fork or lineage.fork.round + 1 < disputed[0]]
     else:  # what the index lacks, the names of objects show
         listed = sorted(salvage.first_rounds, key=salvage.first_rounds.__getitem__)
-        since = min(salvage.first_rounds.get(id, math.inf) for id in passed)
+        since = min(salvage.first_rounds.get(id, held.round + 1) for id in passed)
         older = [id for id in listed if id not in passed and salvage.first_rounds[id] < since]
         known = known + [of_unknown_origin(id) for id in older if id not in [lineage.id for lineage in known]]
     return known + [lineage for id, lineage in passed.items() if id not in [each.id for each in known]]

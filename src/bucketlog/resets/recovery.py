@@ -98,10 +98,7 @@ class _Recovery:
             )
             raise NotLive(f"The store has moved to {found.forward.url}, so nothing was changed", advice=advice)
         if found.is_damaged_forward(self._checkout.store_id):
-            raise NotLive(
-                f"The store has left {bucket.url}, whose forwarding address is damaged, so nothing was changed",
-                advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
-            )
+            raise _damaged_forward(bucket.url)
         if place.copy_of and found.store_id in (None, self._checkout.store_id):
             raise not_home(bucket, place.copy_of)
         if not (found.head or remembered):
@@ -113,6 +110,7 @@ class _Recovery:
             await self._require_unhealthy(found.head)
             await self._require_own_home()
         await self._take([place])
+        self._require_not_left([place])
         return found
 
     async def survey_elsewhere(self, to: BucketClient, force: bool) -> Standing:
@@ -141,6 +139,8 @@ class _Recovery:
                 advice="If it is lost for good, keep every writer away from there, and add --force.",
             )
         await self._take(sources)
+        if not force:
+            self._require_not_left(sources)
         await self._client.move_to(to.bucket)
         self._to_close = [] if force else earlier.to_close
         self._findings.append(f"The store starts again at {to.bucket.url}.")
@@ -188,7 +188,7 @@ class _Recovery:
         def new_head() -> Head:
             known, disputed = best_index(salvage.indexes, held), self._left_out.rounds
             started = Lineage(start.lineage, held, "recover", commit, held.commit, beyond_trail(disputed, recent))
-            index = Index([*ancestors(known, salvage, disputed), started], [], [], start.round, start.round)
+            index = Index([*ancestors(known, salvage, held, disputed), started], [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
             index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
@@ -298,6 +298,7 @@ class _Recovery:
                 await self._go_to(place)
                 await salvage.run(place.found.body, is_sound=bool(place.found.head), may_skip=not place.is_live)
             may_lead_on = len(places) > 1 and checkout.position != before
+        salvage.require_nothing_unread()
         held = self._held = checkout.position
         for place, head in heads.items():
             for witness in self._predecessors.places if place.copy_of else ():
@@ -310,13 +311,20 @@ class _Recovery:
             salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
         snapshots = {at: url for at, url in salvage.snapshots.items() if at.digest != held.digest}
         for tip, url in (salvage.last_commits | snapshots).items():
-            self._left_out.note_remains(url, tip, held)
+            self._left_out.note_remains(url, tip, held, salvage.snapshot_dates.get(tip, 0))
         for place in places:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target
             if (found.store_id is None and not is_new) or place.is_live:
                 self._findings.append(_trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
+
+    def _require_not_left(self, places: list[Place]) -> None:
+        """A move keeps a copy of its forwarding address, which shows what a `head` that is past reading was."""
+        for place in places:
+            is_damaged = place.found.store_id is None and place.found.replaces != CREATE
+            if is_damaged and self._salvage.left_at.get(place.url, -1) >= self._held.round:
+                raise _damaged_forward(place.url)
 
     async def _go_to(self, place: Place) -> None:
         if self._is_elsewhere:
@@ -376,6 +384,13 @@ class _Recovery:
         key = names.new_object("heads", self._held, self._checkout.env.random)
         await client.create(key, found.body)
         return key
+
+
+def _damaged_forward(url: str) -> NotLive:
+    return NotLive(
+        f"The store has left {url}, whose forwarding address is damaged, so nothing was changed",
+        advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
+    )
 
 
 def _trouble_at(found: Standing, url: str) -> str:

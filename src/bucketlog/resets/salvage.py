@@ -38,7 +38,7 @@ class _Span(Struct, frozen=True):
 
 
 class Salvage:
-    """A round that is damaged or gone ends it there. So does one that cannot be read, if it `may_discard`."""
+    """A round that is damaged or gone ends it there. If it `may_discard`, it looks for a way past unread ones."""
 
     def __init__(self, checkout: Checkout, may_discard: bool) -> None:
         self._may_discard = may_discard
@@ -47,16 +47,19 @@ class Salvage:
         self._spans: list[_Span] = []
         self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
         self._listed: dict[str, float] = {}  # with their dates
+        self._unread: dict[int, Unavailable] = {}  # by the round that the object might have led to
         self.ancestry = Ancestry(checkout)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
         self.snapshots: dict[Position, str] = {}
+        self.snapshot_dates: dict[Position, float] = {}  # the latest at which each may have been stored
+        self.left_at: dict[str, int] = {}  # by URL: the round at which a kept forwarding address closed the place
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
     async def reach(self, head: Head) -> bool:
         """False if the local copy is ahead of it or on another branch, or if something that it needs is lost."""
-        async with self._unless_lost():
+        async with self._unless_lost(head.position.round):
             return await self._leap_to(head)
         return False
 
@@ -83,6 +86,13 @@ class Salvage:
         while may_skip and await self._cross(self._bridges):
             await self._follow_spans()
 
+    def require_nothing_unread(self) -> None:
+        """A failed read proves no loss, so the local copy must have come past that object some other way."""
+        for round, error in self._unread.items():
+            if round > self._checkout.position.round:
+                advice = "Try again. If the server has lost that object for good, delete it from the bucket first."
+                raise Unavailable(f"Nothing was recovered. {error.problem}", advice=advice) from error
+
     async def trace_back(self, round: int, head: Head | None) -> None:
         """Learn how the local copy came from that round, as far as this place's segments and trail show."""
         stretches = [stretch_of(head.frames)] if head and head.frames else []
@@ -107,7 +117,7 @@ class Salvage:
         return self._listed
 
     @asynccontextmanager
-    async def _unless_lost(self) -> AsyncIterator[None]:
+    async def _unless_lost(self, leads_to: int) -> AsyncIterator[None]:
         try:
             yield
         except DamagedObject:
@@ -120,7 +130,8 @@ class Salvage:
                 advice = "Try again. If the server has lost that object for good, add --discard."
                 raise Unavailable(f"Nothing was recovered. {error.problem}", advice=advice) from error
             await self._stored_keys()  # which raises in an outage
-            logger.warning("The recovery goes on without an object. %s.", error.problem)
+            self._unread[leads_to] = error
+            logger.warning("The recovery tries to do without an object. %s.", error.problem)
 
     async def _read(self, key: str) -> list[Frame]:
         return await self._client.read(
@@ -128,12 +139,13 @@ class Salvage:
         )
 
     async def _note_object(self, key: str) -> None:
-        async with self._unless_lost():
+        is_kept_head = "/heads/" in key  # its rounds may go on past its name
+        async with self._unless_lost((names.round_of(key) or 0) + is_kept_head):
             if _is_segment(key):
                 await self._note_segment(key)
             elif "/snapshots/" in key:
                 await self._note_snapshot(key)
-            elif "/heads/" in key:
+            elif is_kept_head:
                 await self._note_head(await self._read_kept_head(key))
 
     async def _read_kept_head(self, key: str) -> bytes:
@@ -153,9 +165,14 @@ class Salvage:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.parts) == manifest.position.digest:  # or it is of an import or a rewind
             self.snapshots[manifest.position] = self._client.bucket.url
+            self.snapshot_dates[manifest.position] = self._listed.get(key, 0) + _DATE_ROUNDING_S
             self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
 
     async def _note_head(self, data: bytes) -> None:
+        with suppress(Corrupt):
+            if forward := forward_in(data):
+                url = self._client.bucket.url
+                self.left_at[url] = max(forward.round, self.left_at.get(url, 0))
         if index := _intact_index(data, self._checkout.store_id):
             self.indexes.append(index)
         await self._note_remains(data)
@@ -177,7 +194,7 @@ class Salvage:
         for span in sorted(self._spans, key=lambda span: (span.first, -span.last, span.key)):
             held = self._checkout.position
             if span.first <= held.round + 1 <= span.last:
-                async with self._unless_lost():
+                async with self._unless_lost(span.last):
                     frames = (span.frames or await self._read(span.key))[held.round + 1 - span.first :]
                     if frames[0].follows(held):
                         await self._apply(frames)
@@ -207,7 +224,7 @@ class Salvage:
             held = self._checkout.position
             if self._may_be_of_use(bridge.position, held):
                 index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
-                async with self._unless_lost():
+                async with self._unless_lost(bridge.position.round):
                     if await self._leap_to(replace(bridge, index=index)):
                         return True
         return False
