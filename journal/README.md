@@ -315,6 +315,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
+| [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
+| [local-06](bug-local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
+| [local-07](bug-local-07-doctors-probes-block-init.md) | what `doctor` had left made `init` and `backup` refuse the place | fixed |
 | [operator-01](bug-operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
 | [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
 | [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
@@ -323,7 +326,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
 | [recover-01](bug-recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
 | [recover-02](bug-recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
-| [recover-03](bug-recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | fixed |
+| [recover-03](bug-recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | partly fixed |
 | [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | partly fixed |
 | [recover-05](bug-recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
 | [recover-06](bug-recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
@@ -341,6 +344,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [runners-06](bug-runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
 | [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
 | [runners-08](bug-runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
+| [salvage-01](bug-salvage-01-second-recovery-takes-the-discarded-history.md) | a second `recover` brings back the history that the first discarded | fixed |
+| [salvage-02](bug-salvage-02-discard-takes-throttling-for-loss.md) | `recover --discard` takes throttling for lost objects | fixed |
+| [salvage-03](bug-salvage-03-stale-history-setting.md) | `upgrade --wait` notes a stale history setting | fixed |
+| [salvage-04](bug-salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
+| [salvage-05](bug-salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
+| [salvage-06](bug-salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
+| [salvage-09](bug-salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
+| [salvage-10](bug-salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
 | [streams-01](bug-streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |
 | [streams-02](bug-streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
 | [streams-03](bug-streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
