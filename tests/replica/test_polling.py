@@ -1,6 +1,7 @@
 """The fleet keeps its own polling within a budget. Time here is virtual."""
 
 import asyncio
+from contextlib import suppress
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
@@ -106,3 +107,23 @@ async def test_polls_quicken_for_a_peak_but_not_for_a_load_that_lasts():
         assert await polls_per_pace(4) > 1.7
         await polls_per_pace(25)
         assert await polls_per_pace(20) < 1.15
+
+
+@virtual
+async def test_a_feed_that_is_read_under_short_timeouts_still_polls_at_its_interval():
+    with World() as world:
+        writer, reader = await world.start("writer"), await world.start("reader", follow=False, poll_interval=2)
+        feed = reader.db.watch(after=(await reader.db.sync()).commit)
+
+        async def changes_in(seconds):
+            changes = []
+            for _ in range(2 * seconds):
+                with suppress(TimeoutError):
+                    changes.append(await asyncio.wait_for(anext(feed), 0.5))
+            return changes
+
+        assert not await reader.run(changes_in(3))
+        await writer.db.put("k", 1)
+        before = world.bucket.count("GET", "head", "reader")
+        assert len(await reader.run(changes_in(10))) == 1
+        assert 4 <= world.bucket.count("GET", "head", "reader") - before <= 7

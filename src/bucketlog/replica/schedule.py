@@ -102,7 +102,7 @@ class Schedule:
         self._failures = 0  # in a row
         self._ended_at = self._flying_since = self._troubled_at = -math.inf
         self._look_since = math.inf
-        self.is_following = False
+        self._has_followed = self.is_following = False
         self.is_asked = False  # a caller waits for a poll that has not been sent
         self.sent_at = -math.inf
         self.flying = 0
@@ -111,8 +111,9 @@ class Schedule:
     # Events
 
     def follow(self, now: float) -> None:
-        self.is_following = True
-        self.sent_at = max(self.sent_at, now - self._random.uniform(0, self._tuning.quickest_poll_s))
+        if not self._has_followed:  # only once, or a run of short waits would put the poll off for ever
+            self.sent_at = max(self.sent_at, now - self._random.uniform(0, self._tuning.quickest_poll_s))
+        self._has_followed = self.is_following = True
 
     def put_off(self, now: float) -> None:
         """A caller is about to ask for a poll."""
