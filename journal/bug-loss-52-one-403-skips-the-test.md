@@ -17,4 +17,4 @@ after a denial. Every `join` runs it. A checkout that has not passed sends no wr
 times. A checkout that an earlier release let through, and that has since written, is tested only at its next `join` or
 `doctor`.
 
-**Test:** `tests/checkout/test_denials.py`, the last three.
+**Test:** `tests/checkout/test_denials.py`, the last four.

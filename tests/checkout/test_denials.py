@@ -120,3 +120,18 @@ async def test_a_clone_that_joins_through_another_server_tests_it_too():
             await clone.new_node().join()
         with pytest.raises(JoinRefused, match="ignores conditional writes"):
             await (await world.start("clone", follow=False)).db.put("k", 1)
+
+
+@virtual
+async def test_a_member_joins_again_while_the_bucket_takes_no_writes_and_tests_it_before_its_next():
+    with World() as world:
+        a = await world.start("a", follow=False)
+        failing, began_at = world.bucket.inject("internal", "PUT"), true_time()
+        await a.machine.new_node().join()
+        assert true_time() - began_at < 5
+        with pytest.raises(Unavailable):
+            await world.machine("new").new_node().join()
+        world.bucket.heal(failing)
+        world.bucket.inject("ignore_if_match", "PUT")
+        with pytest.raises(JoinRefused, match="ignores conditional writes"):
+            await a.db.put("k", 1)

@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from bucketlog.bucket.client import Action, BucketClient, Deadline
@@ -11,6 +12,7 @@ from bucketlog.local.disk import disk_errors
 from bucketlog.protocol import names
 
 _NO_ETAG = f'"{"0" * 32}"'
+_BRIEF_S = 2.0
 
 
 class _Denied(Unavailable):
@@ -44,10 +46,19 @@ class WriteAccess:
             return False
         return True
 
-    async def require(self) -> None:
+    async def is_granted_soon(self) -> bool:
+        """Like `require`, for a caller that can leave the test to the next write."""
+        try:
+            await self.require(min(self._client.patience_s, _BRIEF_S))
+        except Unavailable:
+            return False
+        return True
+
+    async def require(self, patience_s: float | None = None) -> None:
         """Tests with an object that nothing depends on. Raises `Unavailable` unless the server passes or fails."""
-        refuses_create = await self._is_refused(CREATE) or await self._is_refused(CREATE)  # the first may land fairly
-        if not (refuses_create and await self._is_refused(_NO_ETAG)):
+        is_refused = partial(self._is_refused, patience_s=patience_s or self._client.patience_s)
+        refuses_create = await is_refused(CREATE) or await is_refused(CREATE)  # the first may land fairly
+        if not (refuses_create and await is_refused(_NO_ETAG)):
             with suppress(OSError):
                 self._note.touch()
             raise JoinRefused(
@@ -57,12 +68,12 @@ class WriteAccess:
         with suppress(OSError):
             self._note.unlink()
 
-    async def _is_refused(self, replaces: str) -> bool:
+    async def _is_refused(self, replaces: str, patience_s: float) -> bool:
         client = self._client
         reply = await client.ask(
             Action.PROBE,
             lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=replaces, timeout_s=wait_s),
-            Deadline(client.env, client.patience_s),
+            Deadline(client.env, patience_s),
             accept=lambda failure: failure.status == 412,
             what="test conditional writes",
         )

@@ -107,7 +107,7 @@ async def _join(
         is_member = await env.offload(lambda: _holds_a_position(checkout))
         if is_member:  # one that is refused writes nothing
             position = await checkout.sync()
-        if not await checkout._access.is_granted():
+        if not await (checkout._access.is_granted_soon() if is_member else checkout._access.is_granted()):
             make_folder(folder)
             checkout._access.doubt()
         if not is_member:
