@@ -189,8 +189,13 @@ class LocalCopy:
     def distrust(self) -> None:
         """It has diverged. Until it is confirmed again, nobody may take it for a prefix without asking the bucket."""
         while (state := self._database.state()) and not state.is_diverged:
-            unconfirmed = replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0, is_diverged=True)
-            if self._database.swap(state, unconfirmed):
+            if self._database.swap(state, state.diverged(self.env.now(), self.env.boot_id())):
+                return
+
+    def unconfirm(self) -> None:
+        """Forget the ETag and the stamp, so that nobody takes the copy for current without asking the bucket."""
+        while (state := self._database.state()) and not state.is_diverged and (state.etag or state.boot_id):
+            if self._database.swap(state, replace(state, etag="", boot_id="", confirmed_at=0.0, confirmed_wall=0.0)):
                 return
 
     def frames_after(self, round: int) -> list[Frame] | None:

@@ -35,10 +35,14 @@ class OwedRound:
 
     def highest(self) -> Owed:
         """Ask before taking a view. Unless it has changed, this is one system call."""
+        seen = self.on_disk()
+        return seen if seen.round >= self._own.round else self._own
+
+    def on_disk(self) -> Owed:
         if not ((seen := self._seen).path and os.access(seen.path, os.F_OK)):
             with disk_errors(self.folder):
                 seen = self._look() if os.access(self._name, os.F_OK) else Owed()
-        return seen if seen.round >= self._own.round else self._own
+        return seen
 
     def prepare(self) -> None:
         """Before a write is sent, since afterwards there may be no room for a new file."""

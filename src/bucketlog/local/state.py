@@ -9,6 +9,8 @@ from bucketlog.environment import Environment, Moment
 from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.position import Position
 
+_DIVERGED_IN = "diverged in "  # before a boot's id, so that no release takes the time beside it for a stamp
+
 
 class Confirmation(Struct, frozen=True):
     """The bucket's word that `head` was at this position, in reply to a request sent at `sent_at`."""
@@ -67,10 +69,16 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall, self.origins, self.is_diverged)
 
+    def diverged(self, now: float, boot_id: str) -> "CopyState":
+        mark = _DIVERGED_IN + boot_id
+        return replace(self, etag="", boot_id=mark, confirmed_at=now, confirmed_wall=0.0, is_diverged=True)
+
     def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "CopyState":
         """A copy that is behind the confirmed position learns nothing from it."""
         if confirmation is None or confirmation.position.round > self.position.round:
             return self
+        if self.boot_id == _DIVERGED_IN + boot_id and confirmation.sent_at < self.confirmed_at:
+            return self  # the reply may be from before the bucket went back
         is_newest = self.boot_id != boot_id or confirmation.sent_at >= self.confirmed_at
         takes_etag = confirmation.position == self.position and (is_newest or not self.etag)
         return replace(

@@ -17,7 +17,7 @@ from bucketlog.local.owed import Owed
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.head_read import Finding, HeadRead, Step
+from bucketlog.protocol.head_read import Finding, HeadRead, OtherStore, Step
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.replica.bulletin import Bulletin
@@ -94,7 +94,9 @@ class Replica:
         except Diverged as error:
             self.known = self.known.distrusted()
             with suppress(Corrupt, DiskError):
-                self._local.distrust()
+                self._local.unconfirm()
+                if not isinstance(error, OtherStore):
+                    self._mark_diverged(error)
                 if (held := self._local.status()) and held.position.round < self._local.owed.highest().round:
                     raise divergence.lost_write() from error  # an export, the usual advice, would be refused
             raise
@@ -155,6 +157,24 @@ class Replica:
         if self._bulletin:
             self._bulletin.leave()
 
+    def _mark_diverged(self, error: Diverged) -> None:
+        """The mark stops everyone's offline reads, so only the copy's own place, judging that copy, may set it."""
+        if self._has_outlived_its_copy():
+            problem = "The bucket has lost commits that this process saw, and its checkout has gone on without them"
+            raise Diverged(problem, advice="Open it again.") from error
+        membership = read_membership(self._local.folder)
+        if membership is None or membership.url == self._client.bucket.url:  # a join may be trying another place
+            self._local.distrust()
+
+    def _has_outlived_its_copy(self) -> bool:
+        """Whether it remembers rounds that the folder knows nothing of, as after `join --set-aside`."""
+        owed, seen = self._local.owed, self.known.header.position if self.known.header else None
+        if owed.is_unnoted or seen is None or (held := self._local.status()) is None:
+            return False
+        if seen.round == held.position.round and seen.chain != held.position.chain:
+            return True
+        return max(held.position.round, owed.on_disk().round) < max(seen.round, owed.highest().round)
+
     def _begin_read(self, remains: CopyStatus | None = None) -> tuple[HeadRead, CopyStatus | None]:
         held, seen = self._status() or remains, self.known.header
         positions = held.position if held else None, seen.position if seen else None
@@ -192,7 +212,8 @@ class Replica:
 
     async def _follow_move(self, closed: Closed) -> Answer | Unknown:
         if closed.store_id != self.store_id:
-            raise divergence.diverged(f"the bucket has the forwarding address of store {closed.store_id.hex()}")
+            finding = f"the bucket has the forwarding address of store {closed.store_id.hex()}"
+            raise OtherStore(str(divergence.diverged(finding)))
         self._client.note_failure("read head", Unknown(Hint.FAILED, str(closed)))
         if isinstance(moved := await find_moved(self._client.bucket, closed, self._env), Unknown):
             return moved

@@ -1,0 +1,16 @@
+# local-01: a refused `join`, or a command at a server with another store, stops offline reads
+
+State: fixed
+
+**Found by:** the `local` tester, a model.
+
+**Showed:** After `join` of an older backup was refused, `get --offline` in an outage exited with 10.
+
+**Cause:** The fix of wrong-16 marked the copy as diverged whichever place or store had answered.
+
+**Fix:** The mark needs an answer from the checkout's own URL and store. Any other only clears the copy's confirmation.
+
+**Cost:** A checkout whose store was deleted and created again still answers offline, from the old store's log. An older
+copy of the same store, at the same URL on another server, looks like a rollback, and sets the mark until the next sync.
+
+**Test:** `tests/checkout/test_divergence_mark.py`, the first three.

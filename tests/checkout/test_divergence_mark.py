@@ -1,0 +1,96 @@
+"""A copy is marked as diverged by its own store's answer about its own position, and cleared by a later answer."""
+
+import asyncio
+
+import pytest
+
+from bucketlog import Diverged, JoinRefused, aio
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+OFFLINE = {"max_staleness": None, "follow": False}
+
+
+def node_at(machine, place):
+    node = machine.new_node()
+    node.bucket = place.client(node.name)
+    return node
+
+
+async def read_in_an_outage(world):
+    world.bucket.inject("outage")
+    return (await (await world.start("a", **OFFLINE)).db.get("k")).value
+
+
+@virtual
+async def test_a_refused_join_of_a_backup_leaves_offline_reads_working():
+    with World() as world:
+        a, backup = await world.start("a", follow=False), world.bucket.place("s3://backups/nightly")
+        await a.db.put("k", 1)
+        await a.db.backup(backup.url)
+        await a.db.put("k", 2)
+        with pytest.raises(JoinRefused, match="ahead of the bucket"):
+            await node_at(a.machine, backup).join()
+        assert await read_in_an_outage(world) == 2
+
+
+@virtual
+async def test_a_join_that_its_own_store_refuses_stops_offline_reads():
+    with World() as world:
+        a, earlier = await world.start("a", follow=False), world.bucket.read("head")
+        await a.db.put("k", 1)
+        world.bucket.write("head", earlier)
+        with pytest.raises(JoinRefused, match="ahead of the bucket"):
+            await a.machine.new_node().join()
+        with pytest.raises(Diverged):
+            await read_in_an_outage(world)
+
+
+@virtual
+async def test_a_command_at_a_server_with_another_store_leaves_offline_reads_working():
+    with World() as world:
+        a, staging = await world.start("a", follow=False), world.bucket.place(world.bucket.url, "http://staging")
+        await a.db.put("k", 1)
+        other = node_at(world.machine("other"), staging)
+        await aio.init(staging.url, other.machine.path, environment=other.env, bucket=other.bucket)
+        with pytest.raises(Diverged, match="belongs to store"):
+            await (await node_at(a.machine, staging).open(follow=False)).sync()
+        assert await read_in_an_outage(world) == 1
+
+
+@pytest.mark.parametrize("later_writes", [0, 1, 3])
+@virtual
+async def test_a_process_that_outlives_a_copy_set_aside_does_not_mark_the_new_one(later_writes):
+    with World() as world:
+        a = await world.start("a", follow=False)
+        await a.db.put("k", "old")
+        earlier = world.bucket.read("head")
+        for n in range(3):
+            await a.db.put("k", n)
+        world.bucket.write("head", earlier)
+        await a.machine.new_node().join(set_aside=True)
+        for n in range(later_writes):
+            await (await world.start("a", follow=False)).db.put("later", n)
+        with pytest.raises(Diverged) as raised:
+            await a.db.sync()
+        assert await read_in_an_outage(world) == "old"
+        assert "Open it again" in str(raised.value)
+
+
+@virtual
+async def test_a_reply_from_before_a_rollback_does_not_clear_the_mark():
+    with World() as world:
+        a, earlier = await world.start("a", follow=False), world.bucket.read("head")
+        await a.db.put("k", "ghost")
+        slow = await world.start("a", follow=False)
+        held = world.bucket.inject("hold_reply", "GET", "head", client=slow.name, count=1)
+        syncing = slow.spawn(slow.db.sync())
+        await held.reached()
+        await asyncio.sleep(0.01)
+        world.bucket.write("head", earlier)
+        with pytest.raises(Diverged):
+            await a.db.sync()
+        held.release()
+        await syncing
+        with pytest.raises(Diverged):
+            await read_in_an_outage(world)
