@@ -17,3 +17,4 @@ Cost: None known.
 Test: `test_os_system_can_still_be_pickled` in `tests/leases/test_handed_on_work.py`.
 
 Still open: In a block, `subprocess` drops variables that were set by `os.putenv`.
+In `tests/known_issues/`, `test_a_blocks_program_gets_what_putenv_has_set` is expected to fail.

@@ -17,3 +17,4 @@ Cost: A program that is started by a worker older than the block, and fed throug
 Test: `test_a_program_gets_no_lease_that_another_thread_holds` in `tests/leases/test_handed_on_work.py`.
 
 Still open: The variable still outgrows the limit inside many hundreds of nested blocks.
+In `tests/known_issues/`, `test_a_program_starts_inside_many_nested_leases` is expected to fail.

@@ -15,3 +15,4 @@ Cost: A program that cannot see that folder is refused once the block has ended,
 Test: `test_a_lost_lease_fences_what_follows_from_its_work` in `tests/leases/test_handed_on_work.py`.
 
 Still open: The program is freed if the file is deleted and its folder stays, or is made again.
+In `tests/known_issues/`, `test_a_program_is_fenced_though_its_deadline_file_is_deleted` is expected to fail.

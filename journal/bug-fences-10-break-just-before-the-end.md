@@ -17,3 +17,4 @@ Test: `test_a_loss_that_only_the_release_finds_still_fences_the_work` in `tests/
 
 Still open: The work is unfenced until the release is answered, and stays so if the holder dies first. By the code, a
 job's callable that returns just after `job cancel` still frees its work.
+In `tests/known_issues/`, `test_work_is_fenced_until_the_release_is_answered` is expected to fail.

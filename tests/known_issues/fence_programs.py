@@ -4,6 +4,7 @@ The work is to put `k`, once the block has ended.
 """
 
 import shlex
+import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
@@ -46,6 +47,14 @@ def lost_block(db):
 def system_bound_early(db):
     with lost_block(db):
         system(shlex.join(STEP) + " &")
+
+
+def deadline_file_deleted(db):
+    with lost_block(db):
+        program = subprocess.Popen(STEP)
+    for path in Path(".bucketlog/leases").glob("block-deadline-*"):
+        path.unlink()
+    return program
 
 
 if __name__ == "__main__":

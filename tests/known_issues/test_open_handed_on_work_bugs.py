@@ -1,13 +1,19 @@
 """Open bugs in how a lease's block fences the work that it hands on, and in interrupted writes."""
 
 import asyncio
+import os
+import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from open_bugs import expect, open_bug
+from open_bugs import expect, expect_no, open_bug
 
 import bucketlog
+from bucketlog.leases.grants import closing
 from bucketlog_lab.simulation import virtual
 
 OVERWROTE = "it saved a write after the lease was lost"
@@ -32,6 +38,55 @@ def saves(cli, url, monkeypatch):
 @open_bug("fences-08")
 def test_a_program_that_is_started_by_an_imported_system_is_fenced(saves):
     expect(not saves("system_bound_early"), OVERWROTE)
+
+
+@open_bug("fences-09")
+def test_a_program_is_fenced_though_its_deadline_file_is_deleted(saves):
+    expect(not saves("deadline_file_deleted"), OVERWROTE)
+
+
+@pytest.fixture
+def db(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        yield db
+
+
+@open_bug("fences-10")
+def test_work_is_fenced_until_the_release_is_answered(db, monkeypatch):
+    broken = threading.Event()
+    with ThreadPoolExecutor() as pool, pytest.raises(bucketlog.LeaseLost), db.lease("x") as lease:
+        work = pool.submit(lambda: broken.wait(120) and db.put("k", 1))
+        held, finish = lease._lease, lease._lease.finish
+
+        async def finish_after_a_break():
+            await db._inner._checkout.commit(closing(held.grant))
+            broken.set()
+            await asyncio.to_thread(work.exception)
+            await finish()
+
+        monkeypatch.setattr(held, "finish", finish_after_a_break)
+    expect(not db.get("k").exists, OVERWROTE)
+
+
+@open_bug("fences-03")
+def test_a_blocks_program_gets_what_putenv_has_set(db):
+    os.putenv("SET_BY_PUTENV", "1")
+    try:
+        with db.lease("x"):
+            said = subprocess.check_output("echo $SET_BY_PUTENV", shell=True)
+    finally:
+        os.unsetenv("SET_BY_PUTENV")
+    expect(said == b"1\n", "the variable was dropped")
+
+
+@open_bug("fences-05", always_shows=sys.platform == "linux")
+def test_a_program_starts_inside_many_nested_leases(db):
+    with ExitStack() as stack:
+        for number in range(350):
+            stack.enter_context(db.lease(f"{number:0200}", ttl=300))
+        with expect_no(OSError, "Argument list too long"):
+            subprocess.run(["true"], check=True)
 
 
 @open_bug("fences-06")
