@@ -16,4 +16,5 @@ the output with the seed and the rule.
 
 **Cost.** None.
 
-**Test.** `test_promises_hold_in_a_crowd_whose_combiner_keeps_failing`.
+**Test.** `test_promises_hold_in_a_crowd_whose_combiner_keeps_failing` passed 22 runs of 22 on new seeds, on a busy
+machine. In two of them the first member was the combiner when a strike fell due.
