@@ -71,6 +71,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Chaos runs](chaos.md) | What real processes add | |
 | [The check from outside](promise-check.md) | What the manual alone promises | Decimals are now exact, repeated JSON fields are refused, and a transaction's timeout covers its wait for a turn. |
 | [Loosened tests](loosened-tests.md) | Which changes to failing tests were justified | |
+| [Leads](leads.md) | What became of the bugs that were only suspected | |
 | [Mutation](mutation.md) | Which guards no test holds | The two state machines themselves are not mutated. |
 | [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | Peaks now come at random times. |
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
@@ -311,11 +312,17 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | partly fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
+| [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | open |
+| [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
+| [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
+| [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
 | [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
+| [local-04](bug-local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
+| [local-05](bug-local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
 | [local-06](bug-local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
 | [local-07](bug-local-07-doctors-probes-block-init.md) | what `doctor` had left made `init` and `backup` refuse the place | fixed |
 | [operator-01](bug-operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
@@ -324,6 +331,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
 | [operator-05](bug-operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | open |
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
+| [reads-01](bug-reads-01-late-reply-clears-the-divergence-mark.md) | a reply from before a rollback lets offline reads show lost records again | fixed |
 | [recover-01](bug-recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
 | [recover-02](bug-recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
 | [recover-03](bug-recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | partly fixed |
@@ -342,7 +350,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [runners-04](bug-runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
 | [runners-05](bug-runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | fixed |
 | [runners-06](bug-runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
-| [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
+| [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | partly fixed |
 | [runners-08](bug-runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
 | [salvage-01](bug-salvage-01-second-recovery-takes-the-discarded-history.md) | a second `recover` brings back the history that the first discarded | fixed |
 | [salvage-02](bug-salvage-02-discard-takes-throttling-for-loss.md) | `recover --discard` takes throttling for lost objects | fixed |
@@ -350,6 +358,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](bug-salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](bug-salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](bug-salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
+| [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | open |
+| [salvage-08](bug-salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | open |
 | [salvage-09](bug-salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](bug-salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
 | [streams-01](bug-streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |

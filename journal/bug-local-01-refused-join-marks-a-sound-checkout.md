@@ -1,6 +1,6 @@
 # local-01: a refused `join`, or a command at a server with another store, stops offline reads
 
-State: fixed
+State: partly fixed
 
 **Found by:** the `local` tester, a model.
 
@@ -14,3 +14,7 @@ State: fixed
 copy of the same store, at the same URL on another server, looks like a rollback, and sets the mark until the next sync.
 
 **Test:** `tests/checkout/test_divergence_mark.py`, the first three.
+
+**Still open.** One command at a server that has an older copy of the store, at the same URL, stops a checkout's offline
+reads. In `tests/known_issues/`, `test_an_older_copy_at_another_server_leaves_offline_reads_working` is expected to
+fail.

@@ -1,6 +1,6 @@
 # runners-07: brief jobs do not wait for a slow reader, and their output is dropped
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `runners`, a model.
 
@@ -14,3 +14,6 @@ Cost: Its end is saved that much later. Slots that together print over 12 MiB in
 which then gets the mark.
 
 Test: `test_brief_jobs_wait_for_a_slow_reader` in `tests/jobs/test_job_verdicts.py`.
+
+Still open: Slots that together print over 12 MiB in one turn can outrun the reader.
+Test: none for that, which is known only from reading the code.

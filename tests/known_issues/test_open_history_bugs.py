@@ -3,12 +3,12 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import FAR, HOME, start_at
+from copies.places import BACKUP, FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import Symptom, expect, expect_no, open_bug
 from upkeep_helpers import Scribbler, joined_records, recover
 
-from bucketlog import Error, HistoryGone
+from bucketlog import Diverged, Error, HistoryGone, Unavailable
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -105,3 +105,44 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(w
     with suppress(HistoryGone):
         await c.db.sync(to=lost)
         raise Symptom("the wait succeeded")
+
+
+@open_bug("salvage-07")
+@virtual
+async def test_a_trail_that_can_never_be_read_does_not_stop_a_backup(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("k", 1)
+    await a.db.snapshot()
+    await a.db.gc(keep_history=0)
+    rot = world.bucket.inject("slow_down", "GET", "lineages/trail")  # as MinIO answers for a rotted object
+    with expect_no(Unavailable, "trail"):
+        await a.run(a.db.backup(BACKUP))
+    assert rot.fired
+
+
+@open_bug("salvage-08")
+@virtual
+async def test_a_checkout_that_only_took_a_snapshot_since_a_rollback_catches_up(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("first", 1)
+    b, earlier = await world.start("b", follow=False), world.bucket.read("head")
+    await a.db.put("second", 1)
+    world.bucket.write("head", earlier)
+    await b.run(b.db.snapshot())
+    await recover(a)
+    with expect_no(Diverged):
+        await b.db.sync()
+
+
+@open_bug("local-01")
+@virtual
+async def test_an_older_copy_at_another_server_leaves_offline_reads_working(world):
+    a = await world.start("a", follow=False)
+    world.bucket.place(HOME, FAR).objects = dict(world.bucket.objects)
+    await a.db.put("k", 1)
+    await a.db.close()
+    with suppress(Error):
+        await (await start_at(world, "a", HOME, FAR, follow=False)).db.sync()
+    world.bucket.inject("outage")
+    with expect_no(Diverged):
+        await (await world.start("a", max_staleness=None, follow=False)).db.get("k")

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -38,6 +39,14 @@ def job(_):
 
 with bucketlog.open() as db:
     db.work({"job": job}, ttl=3)
+"""
+RUNNER_WITH_A_FULL_PIPE = """
+import fcntl, os
+import bucketlog
+
+os.write(2, bytes(fcntl.fcntl(2, fcntl.F_GETPIPE_SZ)))
+with bucketlog.open() as db:
+    db.work()
 """
 BUSY_UNTIL_TOLD = """
 import os
@@ -94,3 +103,27 @@ def test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start(cli):
         cli.start("work", "--until-idle").communicate(timeout=120)
     runs = len((cli.folder / "sent").read_text().split())
     expect(runs == 1, f"at attempts = 1 the module ran {runs} times")
+
+
+@open_bug("final-01", always_shows=False)
+def test_ctrl_c_keeps_the_result_of_a_job_whose_output_is_still_being_read(cli):
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["sh", "-c", "seq 20000; touch ended"]\n')
+    cli("job", "submit", "job", "--id", "x")
+    runner = cli.start(command=[sys.executable, "-c", RUNNER_WITH_A_FULL_PIPE])
+    until((cli.folder / "ended").exists)
+    time.sleep(0.5)
+    runner.send_signal(signal.SIGINT)
+    runner.communicate(timeout=120)
+    state = cli.json("job", "show", "x")["state"]
+    expect(state == "done", f"a job that had exited 0 is {state}")
+
+
+@open_bug("final-02", always_shows=False)
+def test_a_slow_credential_process_that_fails_is_reported_before_the_timeout(cli, tmp_path, monkeypatch):
+    (tmp_path / "config").write_text("[default]\ncredential_process = sh -c 'sleep 1; exit 1'\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    began_at = time.monotonic()
+    cli("get", "k", "--timeout", "20", code=bucketlog.Unavailable.exit_code)
+    expect(time.monotonic() - began_at < 15, "it was tried until the timeout")
