@@ -288,6 +288,13 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
+| [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | open |
+| [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | open |
+| [again-03](bug-again-03-popen-is-mocked.md) | a lease fails while `Popen` is mocked | open |
+| [again-04](bug-again-04-block-in-a-forked-worker.md) | a block in a forked worker hands no lease on | open |
+| [again-05](bug-again-05-forked-initializer.md) | a forked pool's initializer is not fenced | open |
+| [again-06](bug-again-06-thread-of-a-forked-child.md) | a forked child's thread is never let go | open |
+| [again-07](bug-again-07-spawned-process-escapes.md) | a spawned process escapes its fence | open |
 | [clients-01](bug-clients-01-dropped-database-stalls-forks.md) | after a database was dropped unclosed, every fork took 5 s | fixed |
 | [clients-02](bug-clients-02-prefix-outcome.md) | `outcome` said "Saved" of a prefix delete that had done only its first step | fixed |
 | [clients-05](bug-clients-05-rejected-cached-keys.md) | rejected keys in the cache were never replaced if their source was slow | fixed |
@@ -314,6 +321,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | open |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
+| [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | open |
+| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | open |
+| [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | open |
+| [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | open |
+| [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | open |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |

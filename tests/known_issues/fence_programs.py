@@ -3,10 +3,13 @@
 The work is to put `k`, once the block has ended.
 """
 
+import multiprocessing
 import shlex
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from os import system
 from pathlib import Path
@@ -55,6 +58,43 @@ def deadline_file_deleted(db):
     for path in Path(".bucketlog/leases").glob("block-deadline-*"):
         path.unlink()
     return program
+
+
+def start_an_unfenced_step():
+    with bucketlog.open(follow=False) as db, db.unfenced():
+        subprocess.run(STEP)
+
+
+def unfenced_in_a_worker(db):
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    with suppress(ValueError), db.lease("x"):
+        pool.submit(start_an_unfenced_step)
+        until(Path("waiting").exists)
+        raise ValueError
+    return pool
+
+
+def forked_initializer(db):
+    with lost_block(db):
+        pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"), initializer=write)
+        pool.submit(int)
+    return pool
+
+
+def start_a_step_from_a_thread():
+    (thread := threading.Thread(target=subprocess.run, args=[STEP])).start()
+    thread.join()
+
+
+def thread_of_a_forked_child(db):
+    with db.lease("x"):
+        multiprocessing.get_context("fork").Process(target=start_a_step_from_a_thread).start()
+        until(Path("waiting").exists)
+
+
+def spawned_by_a_thread(db):
+    with lost_block(db):
+        threading.Thread(target=multiprocessing.get_context("spawn").Process(target=write).start).start()
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from open_bugs import expect, expect_no, open_bug
@@ -99,3 +100,32 @@ async def test_a_cancel_that_comes_as_a_tasks_write_ends_names_the_write(world):
         await adding
     assert adding.result() == 1
     expect(bucketlog.write_ids(raised.value), "write_ids says that nothing was written")
+
+
+@open_bug("again-02")
+def test_a_worker_may_start_a_service_unfenced(saves):
+    expect(saves("unfenced_in_a_worker"), "its write was refused")
+
+
+@open_bug("again-03")
+def test_a_lease_can_be_taken_while_popen_is_mocked(cli):
+    with bucketlog.open(cli.folder) as db:
+        with db.lease("x"):
+            pass
+        with mock.patch("subprocess.Popen"), expect_no(AttributeError), db.lease("x"):
+            pass
+
+
+@open_bug("again-05")
+def test_a_forked_pools_initializer_is_fenced(saves):
+    expect(not saves("forked_initializer"), OVERWROTE)
+
+
+@open_bug("again-06")
+def test_a_program_of_a_forked_childs_thread_is_let_go_when_the_block_returns(saves):
+    expect(saves("thread_of_a_forked_child"), "its write was refused")
+
+
+@open_bug("again-07")
+def test_a_process_that_a_blocks_thread_spawns_is_fenced(saves):
+    expect(not saves("spawned_by_a_thread"), OVERWROTE)

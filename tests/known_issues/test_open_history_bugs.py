@@ -3,12 +3,13 @@
 import asyncio
 from contextlib import suppress
 
+import pytest
 from copies.places import BACKUP, FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import Symptom, expect, expect_no, open_bug
 from upkeep_helpers import Scribbler, joined_records, recover
 
-from bucketlog import Diverged, Error, HistoryGone, Unavailable
+from bucketlog import Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -146,3 +147,49 @@ async def test_an_older_copy_at_another_server_leaves_offline_reads_working(worl
     world.bucket.inject("outage")
     with expect_no(Diverged):
         await (await world.start("a", max_staleness=None, follow=False)).db.get("k")
+
+
+@open_bug("last-01")
+@virtual
+async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("first", 1)
+    behind = await world.start("behind", follow=False)
+    await a.db.put("saved", 1)
+    world.bucket.delete("head")
+    await asyncio.sleep(5)
+    world.bucket.inject("internal", "PUT", "head")
+    with pytest.raises(OutcomeUnknown):
+        await recover(behind)
+    world.bucket.heal()
+    with expect_no(Diverged):
+        await recover(a)
+
+
+@open_bug("last-03")
+@virtual
+async def test_a_feed_starts_although_each_read_is_cut_short(world):
+    a = await world.start("a")
+    await a.db.put("k", 1)
+    world.bucket.distances_s["a"] = 0.1
+    feed, changes = a.db.watch(after=0), []
+    for _ in range(40):
+        with suppress(TimeoutError):
+            changes.append(await asyncio.wait_for(anext(feed), 0.05))
+        await asyncio.sleep(0.2)
+    expect(changes, "it gave nothing in 10 s")
+
+
+@open_bug("last-04")
+@virtual
+async def test_a_rollback_to_before_a_recovery_needs_no_discarding(world):
+    a = await world.start("a", follow=False)
+    await a.db.put("k1", 1)
+    earlier = world.bucket.read("head")
+    await a.db.put("k2", 1)
+    world.bucket.delete("head")
+    await recover(a)
+    await a.db.delete("k1")
+    world.bucket.write("head", earlier)
+    with expect_no(Diverged):
+        await recover(a)

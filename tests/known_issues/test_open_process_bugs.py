@@ -1,15 +1,18 @@
 """Open bugs that take real processes, signals or users."""
 
+import fcntl
 import json
 import os
+import pty
 import shutil
 import signal
 import subprocess
 import sys
+import termios
 import time
 
 import pytest
-from cli.shell import until
+from cli.shell import COMMAND, until
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
@@ -127,3 +130,18 @@ def test_a_slow_credential_process_that_fails_is_reported_before_the_timeout(cli
     began_at = time.monotonic()
     cli("get", "k", "--timeout", "20", code=bucketlog.Unavailable.exit_code)
     expect(time.monotonic() - began_at < 15, "it was tried until the timeout")
+
+
+@open_bug("final-03", always_shows=False)
+def test_ctrl_c_ends_a_command_under_two_locks_whose_output_is_redirected(cli):
+    ours, theirs = pty.openpty()
+    terminal = {"stdin": theirs, "start_new_session": True, "preexec_fn": lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0)}
+    script = "touch started; until [ -e go ]; do sleep 0.1; done"
+    with os.fdopen(ours), os.fdopen(theirs):
+        lock = cli.start("lock", "a", "--", *COMMAND, "lock", "b", "--", "sh", "-c", script, **terminal)
+        until((cli.folder / "started").exists)
+        os.write(ours, b"\x03")
+        has_ended = comes_true(5, lambda: lock.poll() is not None)
+        (cli.folder / "go").touch()
+        lock.communicate(timeout=120)
+    expect(has_ended, "the command ran on")
