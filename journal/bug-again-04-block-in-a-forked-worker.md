@@ -1,13 +1,15 @@
-# again-04: a block in a forked worker hands no lease on
+# again-04: a block in a forked pool worker handed no lease to a spawned process
 
-State: open
+State: fixed
 
-Found by: the second tester of the fixes to fences, a model.
+**Found by** a tester of the fixes, a model.
 
-Showed: A lease that a forked pool worker takes may not fence a `Process` that it spawns.
+**Showed.** That process overwrote the next holder's record.
 
-Cause: The worker still counts as starting a pool, if its parent had taken a lease. It came with the fixes to fences.
+**Cause.** The mark that a pool is starting a worker stayed set in the worker.
 
-No fix has been made. Meanwhile: Write from the work itself.
+**Fix.** The forked child clears it.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+**Cost.** None known.
+
+**Test.** `test_a_lease_is_taken_and_handed_on`.

@@ -60,7 +60,7 @@ def wrap_standard_library() -> None:
 
 def _wrap(owner: type | ModuleType, name: str, wrapper: Function) -> None:
     with _wrapping:
-        if (owner, name) not in _wrapped:
+        if isinstance(owner, type | ModuleType) and (owner, name) not in _wrapped:  # a test may have mocked it
             original = getattr(owner, name)
             wrapped = wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
             if isinstance(owner, ModuleType):
@@ -196,6 +196,7 @@ def _joined(parents: list[ParentLease], given: str | bytes | None = None) -> str
 def _in_forked_child() -> None:
     global _wrapping
     _wrapping = threading.RLock()
+    origin.set(origin.get()._replace(starts_worker=False))  # this is that worker, and may take leases of its own
 
 
 os.register_at_fork(after_in_child=_in_forked_child)
