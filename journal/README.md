@@ -290,8 +290,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
 | [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | open |
 | [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | open |
-| [again-03](bug-again-03-popen-is-mocked.md) | a lease fails while `Popen` is mocked | open |
-| [again-04](bug-again-04-block-in-a-forked-worker.md) | a block in a forked worker hands no lease on | open |
+| [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
+| [again-04](bug-again-04-block-in-a-forked-worker.md) | a block in a forked pool worker handed no lease to a spawned process | fixed |
 | [again-05](bug-again-05-forked-initializer.md) | a forked pool's initializer is not fenced | open |
 | [again-06](bug-again-06-thread-of-a-forked-child.md) | a forked child's thread is never let go | open |
 | [again-07](bug-again-07-spawned-process-escapes.md) | a spawned process escapes its fence | open |
@@ -332,7 +332,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
-| [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
+| [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
 | [local-04](bug-local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
 | [local-05](bug-local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
 | [local-06](bug-local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |

@@ -1,6 +1,6 @@
 # local-03: a sound TSV whose quoted cell looked like rows was split into them
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester of the fixes, a model.
 
@@ -14,3 +14,4 @@ one of whole rows with two stray quotes, and is read so, as the manual says.
 **Cost.** None known.
 
 **Test.** `test_a_tsv_that_escapes_its_quotes_is_refused_if_a_cell_looks_like_rows`.
+`test_a_tsv_whose_quoted_cell_looks_like_rows_is_not_split` is expected to fail.

@@ -8,7 +8,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from unittest import mock
 
 import pytest
 from open_bugs import expect, expect_no, open_bug
@@ -105,15 +104,6 @@ async def test_a_cancel_that_comes_as_a_tasks_write_ends_names_the_write(world):
 @open_bug("again-02")
 def test_a_worker_may_start_a_service_unfenced(saves):
     expect(saves("unfenced_in_a_worker"), "its write was refused")
-
-
-@open_bug("again-03")
-def test_a_lease_can_be_taken_while_popen_is_mocked(cli):
-    with bucketlog.open(cli.folder) as db:
-        with db.lease("x"):
-            pass
-        with mock.patch("subprocess.Popen"), expect_no(AttributeError), db.lease("x"):
-            pass
 
 
 @open_bug("again-05")
