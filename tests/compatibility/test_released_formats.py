@@ -1,4 +1,4 @@
-"""What the first release stored, in the bucket or a checkout, must open whole in this one."""
+"""What a release stored, in the bucket or a checkout, must open whole in this one."""
 
 import json
 import subprocess
@@ -13,6 +13,8 @@ import bucketlog
 from bucketlog.protocol.head import HeadBytes
 
 FIXTURES = sorted(Path(__file__).parent.glob("format-*.tar.gz"))
+in_format_1 = pytest.mark.parametrize("expected", FIXTURES[:1], indirect=True, ids=["format-1"])
+in_later_formats = pytest.mark.parametrize("expected", FIXTURES[1:], indirect=True, ids=lambda path: path.name)
 
 
 @pytest.fixture(params=FIXTURES, ids=lambda path: path.name)
@@ -28,6 +30,22 @@ def expected(request, store, tmp_path):
     return expected
 
 
+@in_later_formats
+def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, tmp_path):
+    with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:
+        assert describe(db) == expected["checkout"]
+        db.sync()
+        assert describe(db) == expected["bucket"]
+        assert not db.verify().repaired
+        with pytest.raises(bucketlog.NotLive, match="is a copy"):  # it was made at another server
+            db.commit(add={"count": 1})
+    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True)
+    with bucketlog.open(tmp_path / "checkout", follow=False) as db:
+        assert describe(db)["records"] == expected["bucket"]["records"]
+        assert db.commit(add={"count": 1}).totals == {"count": 31}
+
+
+@in_format_1
 def test_the_checkout_opens_offline_then_catches_up_upgrades_and_writes(expected, store, tmp_path):
     with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:
         assert describe(db) == expected["checkout"]
@@ -43,6 +61,7 @@ def test_the_checkout_opens_offline_then_catches_up_upgrades_and_writes(expected
     assert HeadBytes(store.read(expected["url"] + "/head")).whole().index.home.url == expected["url"]
 
 
+@in_format_1
 def test_the_command_says_whom_it_waits_for_and_upgrades_once(expected, tmp_path):
     def run(*words, code=0):
         command = [sys.executable, "-m", "bucketlog", "-C", tmp_path / "checkout", *words]

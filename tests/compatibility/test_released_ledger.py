@@ -1,10 +1,11 @@
-"""Jobs carry on from the ledger that c3467f6 left, with its runner dead. `write_ledger.py` made it."""
+"""Jobs carry on from the ledger that each release left, with its runner dead. `write_ledger.py` made them."""
 
 import asyncio
 import json
 from itertools import groupby
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from bucketlog.api.database import checkout_of
@@ -15,17 +16,17 @@ from bucketlog.protocol.records import SYSTEM, prefix_end
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
-RELEASED = json.loads(Path(__file__).with_name("ledger-c3467f6.json").read_text())
+LEDGERS = {path.stem: json.loads(path.read_text()) for path in sorted(Path(__file__).parent.glob("ledger-*.json"))}
 
 
-async def load(world):
+async def load(world, released):
     """One commit for each version, so that a claim still has its grant's."""
     db = (await world.start("user")).db
     checkout = checkout_of(db)
-    await asyncio.sleep(RELEASED["time"] - checkout.client.time())
-    for _, rows in groupby(sorted(RELEASED["records"], key=lambda row: row[2]), lambda row: row[2]):
+    await asyncio.sleep(released["time"] - checkout.client.time())
+    for _, rows in groupby(sorted(released["records"], key=lambda row: row[2]), lambda row: row[2]):
         await checkout.commit(Request(ledger.writes_of({SYSTEM + key.encode(): it.encode() for key, it, _ in rows})))
-    assert await states(db) == RELEASED["states"]
+    assert await states(db) == released["states"]
     return db
 
 
@@ -47,15 +48,16 @@ async def finish(db):
     return events
 
 
+@pytest.mark.parametrize("released", LEDGERS.values(), ids=LEDGERS)
 @virtual
-async def test_every_job_goes_on_once_and_in_its_order():
+async def test_every_job_goes_on_once_and_in_its_order(released):
     with World() as world:
-        db = await load(world)
+        db = await load(world, released)
         assert [job.id for job in await db.jobs.retry_many(since=0)] == ["failed", "skipped"]
         events = await finish(db)
         unrun = dict.fromkeys(["cancelled", "deploy 2", "tied"], "cancelled")
-        assert await states(db) == dict.fromkeys(RELEASED["states"], "done") | unrun
-        assert sorted(it[1:] for it in events if it[0] == "+") == sorted(RELEASED["states"].keys() - {"done", *unrun})
+        assert await states(db) == dict.fromkeys(released["states"], "done") | unrun
+        assert sorted(it[1:] for it in events if it[0] == "+") == sorted(released["states"].keys() - {"done", *unrun})
         for first, then in [
             ("running", "held"),
             ("running", "report"),
@@ -73,9 +75,9 @@ async def test_every_job_goes_on_once_and_in_its_order():
 async def test_a_held_job_that_the_first_release_cancelled_waits_again_when_it_is_retried():
     """That release dropped the fields that it did not know, and left the ties."""
     with World() as world:
-        db = await load(world)
+        db = await load(world, released := LEDGERS["ledger-c3467f6"])
         entry = ledger.load(checkout_of(db).view(), "held")
-        stored = replace(entry.stored, after=[]).ended("cancelled", RELEASED["time"])
+        stored = replace(entry.stored, after=[]).ended("cancelled", released["time"])
         await checkout_of(db).commit(ledger.transition(entry, stored, ""))
         await db.jobs.retry("held")
         events = await finish(db)

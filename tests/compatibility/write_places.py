@@ -1,8 +1,9 @@
 """Saves a store with its backup, a place that it has left, two checkouts, and a move that was killed.
 
-    python write_places.py FORMAT_VERSION
+    python write_places.py NAME
 
-Run it with the release that is to write them. c3467f6 wrote those of format 1. Never rewrite a released one.
+Run it with the release that is to write them. c3467f6 wrote `1`, and a draft of format 2 wrote `2`. Later
+ones are named by their commit. Never rewrite a released one.
 """
 
 import asyncio
@@ -47,6 +48,7 @@ async def write_history(db):
     await db.commit(put={"odd/é😀": "\0\u2028", "odd/big": 10**30, "odd/float": 0.1, "odd/null": None}, message="odd")
     await db.commit(put={f"large/{n:03}": "x" * n for n in range(100)}, message="attachment")
     await db.jobs.submit("square", id="finished", args=12)
+    await db.jobs.submit("square", id="raised", args="twelve")
     await db.work({"square": JobDefinition(function=square, share_output=True)}, until_idle=True)
     kept = await db.delete("imported/007")
     await db.put("rewound", True)

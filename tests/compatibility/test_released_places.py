@@ -1,0 +1,94 @@
+"""What 067cb2b (0.2.0) left in format 2: a store, its backup, an old place, two checkouts and a killed move."""
+
+from functools import partial
+
+import pytest
+from test_upgrade import assert_whole, start_at
+from test_upgrade import released as released_places
+from upkeep_helpers import recover
+from write_places import BACKUP, FIRST, HOME, NEW, describe
+
+from bucketlog import aio
+from bucketlog_lab.simulation import true_time, virtual
+
+released = partial(released_places, format="067cb2b")
+
+
+@pytest.mark.parametrize("name, url", [("checkout", HOME), ("new", HOME), ("reader", BACKUP), ("away", FIRST)])
+@virtual
+async def test_each_place_and_checkout_opens_whole(name, url):
+    async with released() as (world, expected):
+        await assert_whole(db := (await start_at(world, name, url)).db, expected)
+        assert not (await db.verify(bucket=True)).repaired
+        attached = next(commit for commit, _, message, _ in expected["log"] if message == "attachment")
+        assert (await db.get_at("imported/007", attached)).value == {"n": 7}
+        assert "TypeError: unsupported operand" in "".join([it.text async for it in db.jobs.logs("raised")])
+
+
+@virtual
+async def test_the_checkout_is_read_offline():
+    async with released() as (world, expected):
+        world.bucket.inject("outage")
+        db = (await world.start("checkout", follow=False, max_staleness=None)).db
+        records = [[record.key, record.value, record.version] async for record in db.scan()]
+        assert records == [record for record in expected["records"] if record[0] != "deployed"]
+
+
+@virtual
+async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl():
+    async with released() as (world, _):
+        db, runs, began_at = (await world.start("checkout")).db, [], true_time()
+        async with db.lease("deploy", wait=None):
+            assert true_time() - began_at >= 30
+
+        async def square(job):
+            runs.append(job.id)
+
+        await db.work({"square": square}, until_idle=True)
+        assert sorted(runs) == ["running", "waiting"]
+
+
+@virtual
+async def test_it_takes_writes_upkeep_a_backup_on_the_old_one_and_a_move():
+    async with released() as (world, expected):
+        db = (await world.start("checkout", follow=False)).db
+        assert (await db.commit(add={"count": 1})).totals == {"count": 31}
+        await db.snapshot()
+        await db.gc()
+        await db.backup(BACKUP)
+        expected = await describe(db)
+        await assert_whole((await start_at(world, "reader", BACKUP)).db, expected)
+        await db.move(NEW)
+        await assert_whole((await start_at(world, "away", FIRST)).db, expected, [f"move from {HOME} to {NEW}"])
+        await db.verify(bucket=True)
+
+
+@virtual
+async def test_a_lost_store_is_recovered_from_the_backup():
+    async with released() as (world, expected):
+        node = await start_at(world, "reader", BACKUP)
+        world.bucket.objects.clear()
+        await aio.recover(node.machine.path, to=NEW, environment=node.machine.new_node().env, bucket=node.bucket)
+        found = await describe(db := (await start_at(world, "new", NEW)).db)
+        assert [found[it] for it in ("records", "schedules")] == [expected[it] for it in ("records", "schedules")]
+        assert await db.put("k", 1)
+
+
+@virtual
+async def test_a_damaged_head_is_recovered():
+    async with released() as (world, expected):
+        node = await world.start("checkout", follow=False)
+        await node.db.sync()
+        world.bucket.write("head", b"x" + world.bucket.read("head")[1:])
+        await recover(node)
+        assert (await describe((await world.start("new")).db))["records"] == expected["records"]
+
+
+@virtual
+async def test_a_move_that_was_killed_is_finished():
+    async with released("moving") as (world, expected):
+        db = (await world.start("checkout", follow=False)).db
+        await db.move(NEW)
+        for each in db, (await start_at(world, "away", FIRST)).db:
+            await assert_whole(each, expected, [f"move from {HOME} to {NEW}"])
+        assert await db.put("k", 1)
