@@ -160,7 +160,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-12](bug-wrong-12-own-write-on-a-full-disk.md) | a write saved as the disk fills is not read in its own checkout | fixed |
 | [wrong-13](bug-wrong-13-write-during-a-repair.md) | a write saved during a repair drops out of the copy | fixed |
 | [wrong-14](bug-wrong-14-damaged-tail-goes-back.md) | one flipped bit takes offline reads back past the checkout's own write | fixed |
-| [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | partly fixed |
+| [wrong-15](bug-wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | fixed |
 | [wrong-16](bug-wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
 | [wrong-17](bug-wrong-17-absent-record-is-true.md) | `if db.get(key):` passes for an absent key | fixed |
 | [wrong-18](bug-wrong-18-repeated-option.md) | a repeated option keeps only its last value | fixed |
@@ -322,10 +322,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | open |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | open |
-| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | open |
+| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
 | [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | open |
 | [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | open |
-| [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | open |
+| [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |

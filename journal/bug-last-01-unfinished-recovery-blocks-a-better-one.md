@@ -1,15 +1,19 @@
 # last-01: an unfinished `recover` in a checkout that is behind blocks a better one
 
-State: open
+State: fixed
 
 Found by: a tester of the last fixes, a model.
 
-Showed: After an interrupted `recover` in a checkout that is behind, the checkout that is ahead is refused. Following
-the error's advice drops its saved writes.
+Showed: After an interrupted `recover` in a checkout that was behind, the checkout that was ahead was refused. Following
+the error's advice dropped its saved writes.
 
-Cause: `resets/left_out.py` counts a recovery's snapshot as ahead by its date alone. It came with the fixes to salvage.
+Cause: The fix of salvage-01 counted a recovery's snapshot as left out by its date alone.
 
-No fix has been made. Meanwhile: Run `recover --discard` in the one that is ahead, and never go back to the other.
+Fix: Such a snapshot keeps the digest, log size and time of the position that it was made from. It is passed over if the
+local copy came through that position, or if the records show that the copy descends from it.
 
-Test: `test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one`, in `tests/known_issues/`,
-expected to fail.
+Cost: The comparison restores that snapshot beside the checkout. It cannot tell if the checkout is over 128 rounds ahead
+and has since deleted the snapshot's newest records. `recover` then still asks for `--discard`, and says to add it
+there.
+
+Test: `tests/copies/test_earlier_recoveries.py`, the first three.

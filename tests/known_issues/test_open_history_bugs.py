@@ -3,13 +3,12 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
 from copies.places import BACKUP, FAR, HOME, start_at
 from lease_stage import take
-from open_bugs import Symptom, expect, expect_no, open_bug
+from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import Scribbler, joined_records, recover
 
-from bucketlog import Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, Error, HistoryGone, Unavailable
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -93,21 +92,6 @@ async def test_a_far_operator_can_recover_a_rolled_back_store_that_is_in_use(wor
         await recover(a, discard=True)
 
 
-@open_bug("wrong-15")
-@virtual
-async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(world):
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    lost = (await a.db.put("k", "lost")).commit
-    for _ in range(2):
-        world.bucket.delete("head")
-        await recover(b)
-    c = await world.start("c", follow=False)
-    assert not await c.db.get("k")
-    with suppress(HistoryGone):
-        await c.db.sync(to=lost)
-        raise Symptom("the wait succeeded")
-
-
 @open_bug("salvage-07")
 @virtual
 async def test_a_trail_that_can_never_be_read_does_not_stop_a_backup(world):
@@ -149,23 +133,6 @@ async def test_an_older_copy_at_another_server_leaves_offline_reads_working(worl
         await (await world.start("a", max_staleness=None, follow=False)).db.get("k")
 
 
-@open_bug("last-01")
-@virtual
-async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("first", 1)
-    behind = await world.start("behind", follow=False)
-    await a.db.put("saved", 1)
-    world.bucket.delete("head")
-    await asyncio.sleep(5)
-    world.bucket.inject("internal", "PUT", "head")
-    with pytest.raises(OutcomeUnknown):
-        await recover(behind)
-    world.bucket.heal()
-    with expect_no(Diverged):
-        await recover(a)
-
-
 @open_bug("last-03")
 @virtual
 async def test_a_feed_starts_although_each_read_is_cut_short(world):
@@ -178,18 +145,3 @@ async def test_a_feed_starts_although_each_read_is_cut_short(world):
             changes.append(await asyncio.wait_for(anext(feed), 0.05))
         await asyncio.sleep(0.2)
     expect(changes, "it gave nothing in 10 s")
-
-
-@open_bug("last-04")
-@virtual
-async def test_a_rollback_to_before_a_recovery_needs_no_discarding(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("k1", 1)
-    earlier = world.bucket.read("head")
-    await a.db.put("k2", 1)
-    world.bucket.delete("head")
-    await recover(a)
-    await a.db.delete("k1")
-    world.bucket.write("head", earlier)
-    with expect_no(Diverged):
-        await recover(a)

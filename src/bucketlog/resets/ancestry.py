@@ -20,6 +20,7 @@ class Ancestry:
         self._clock = checkout.client.clock
         self._stretches: list[Stretch] = []
         self._last: Position | None = None
+        self._states: set[tuple[bytes, int, float]] = set()
         self.lineages: dict[bytes, Lineage] = {}  # oldest first
         self.is_contradicted = False  # some of those rounds have been seen with other contents
         self.add(checkout.position, checkout.recent_frames())
@@ -33,7 +34,17 @@ class Ancestry:
         self._note(held)
         self._stretches.append(stretch_of(frames) if frames else Stretch.ending_at(held.round, [held.chain]))
 
+    def add_forks(self, lineages: Sequence[Lineage]) -> None:
+        """Of lineages that the copy is known to descend from. A recovery's chain does not lead back to its fork."""
+        for fork in (lineage.fork for lineage in lineages if lineage.fork):
+            self._states.add(_contents_at(fork))
+            self._stretches.insert(0, Stretch.ending_at(fork.round, [fork.chain]))
+
+    def has_contents_of(self, at: Position) -> bool:
+        return _contents_at(at) in self._states
+
     def _note(self, at: Position) -> None:
+        self._states.add(_contents_at(at))
         if at.lineage not in self.lineages:
             self.lineages[at.lineage] = of_unknown_origin(at.lineage)
         self._last = at
@@ -63,6 +74,11 @@ class Ancestry:
         return than.time < at.time == self._clock.credible(at.time)
 
 
+def _contents_at(at: Position) -> tuple[bytes, int, float]:
+    """All that a recovery's snapshot keeps of the position that it was made from."""
+    return at.digest, at.log_bytes, at.time
+
+
 def stretch_of(frames: Sequence[Frame]) -> Stretch:
     return Stretch.ending_at(frames[-1].round, [frames[0].previous, *(frame.chain for frame in frames)])
 
@@ -79,6 +95,8 @@ def descends(newer: LocalView, older: LocalView, stop: threading.Event) -> bool 
     None if a record is gone that is newer than all that they share: it was deleted since, or is of another history.
     """
     commit, shared = older.position.commit, 0
+    if older.position.round > newer.position.round:  # a recovery's snapshot, whose numbers have jumped already
+        commit = max((max(batch.versions, default=0) for batch in until(stop, older.stream(b"", END))), default=0)
     for batch in until(stop, newer.stream(b"", END)):
         is_old = [version <= commit for version in batch.versions]
         entries = list(compress(zip(batch.values, batch.versions, strict=True), is_old))

@@ -21,6 +21,7 @@ class _Branch(Struct, frozen=True):
     url: str
     tip: Position
     shared_round: int  # the last that is known to be the local copy's too
+    is_older_recovery: bool = False  # only its snapshot is left, which was made from an older state than the copy's
 
 
 class LeftOut:
@@ -29,6 +30,7 @@ class LeftOut:
     def __init__(self, checkout: Checkout, ancestry: Ancestry) -> None:
         self._checkout = checkout
         self._ancestry = ancestry
+        self._began_at = checkout.position
         self._branches: list[_Branch] = []
         self._proofs: dict[Position, bool] = {}
 
@@ -41,14 +43,26 @@ class LeftOut:
             except Diverged:
                 self._proofs[earlier.position] = False
 
-    def note_remains(self, url: str, tip: Position, held: Position, stored_at: float) -> None:
+    async def note_snapshot(self, url: str, head: Head, held: Position, stored_at: float) -> None:
+        """`head` would restore it. The client must be at its place."""
+        tip = head.position
+        if tip.digest == held.digest or self._ancestry.has_contents_of(tip):
+            return
+        if tip.round < held.round + RECOVERY_GAP or self._ancestry.is_later(tip, held):
+            self.note_remains(url, tip, held)
+        # A recovery's, from an older state. It is of no account if the store went on without it, or came from it.
+        elif stored_at > held.time and not await self._has_records_of(url, head):
+            is_beyond = not self._ancestry.is_contradicted
+            self._branches.append(_Branch(url, tip, held.round if is_beyond else 0, is_older_recovery=True))
+
+    def note_remains(self, url: str, tip: Position, held: Position) -> None:
         """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
         is_ours = self._ancestry.has(tip.round, tip.chain)
-        if is_ours is None and tip.round + RECOVERY_GAP <= held.round:  # that recovery has dealt with what came before
+        since = held if is_ours is None else self._began_at
+        if not is_ours and tip.round + RECOVERY_GAP <= since.round:  # that recovery has dealt with what came before
             is_ours = not self._ancestry.is_dated_later(tip, held)
         elif is_ours is None:
-            # A recovery's snapshot is of no account only if the store went on without it.
-            is_ahead = tip.round > held.round and (tip.round - held.round < RECOVERY_GAP or stored_at > held.time)
+            is_ahead = 0 < tip.round - held.round < RECOVERY_GAP
             is_ours = not (is_ahead or self._ancestry.is_later(tip, held))
         is_noted = any(each.url == url and each.shared_round < tip.round <= each.tip.round for each in self._branches)
         if not (is_ours or is_noted):
@@ -67,13 +81,7 @@ class LeftOut:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)
         if is_ours is None and not is_closed:
-            try:
-                with suppress(Missing, DamagedObject):
-                    theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
-                    is_ours = await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
-            except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
-                logger.warning("%s could not be compared with this checkout: %s", url, error)
-                is_ours = False
+            is_ours = await self._has_records_of(url, head)
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
         # So may a `head` that a recovery left behind.
         was_left = not is_closed and head.position.round + RECOVERY_GAP <= held.round
@@ -85,6 +93,17 @@ class LeftOut:
         has_new_commits = not before or _state(before.position) != _state(head.position)
         if has_new_commits and not self._is_ours(head, held):
             self._add(url, head, held)
+
+    async def _has_records_of(self, url: str, head: Head) -> bool | None:
+        """Slow. Whether they show that the local copy descends from it; None if they do not tell."""
+        try:
+            theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
+            return await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+        except (Missing, DamagedObject):
+            return None
+        except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
+            logger.warning("%s could not be compared with this checkout: %s", url, error)
+            return False
 
     def _is_ours(self, head: Head, held: Position) -> bool | None:
         at = head.position
@@ -130,17 +149,29 @@ class LeftOut:
             return None
         return min(each.shared_round for each in self._branches) + 1, max(each.tip.round for each in self._branches)
 
+    @property
+    def _are_older_recoveries(self) -> bool:
+        return all(branch.is_older_recovery for branch in self._branches)
+
     def __str__(self) -> str:
+        if self._branches and self._are_older_recoveries:
+            return (
+                f"{self._branches[0].url} holds the snapshot of an earlier recovery, from an older state than this "
+                "checkout's, not all of whose commits are known to be in this checkout"
+            )
         highest = {each.url: each.tip.commit for each in sorted(self._branches, key=lambda each: each.tip.commit)}
         places = " and ".join(f"{url} holds commits up to {commit}" for url, commit in highest.items())
         return f"{places}, not all of which are known to be in this checkout or follow from it"
 
     def refuse(self) -> None:
         if self._branches:
-            raise Diverged(
-                f"Nothing was recovered: {self}",
-                advice="Recover in a checkout that has them. Or export what you need from one, and add --discard.",
-            )
+            advice = "Recover in a checkout that has them. Or export what you need from one, and add --discard."
+            if self._are_older_recoveries:
+                advice = (
+                    "If that recovery finished, recover in a checkout that followed it. If not, add --discard here: "
+                    "running it again there would drop this checkout's later writes."
+                )
+            raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 
 
 def _state(at: Position) -> tuple[int, bytes]:

@@ -1,10 +1,28 @@
 """What a recovery's index says of the past, so that checkouts which are only behind catch up, and no others."""
 
+from typing import Final
+
+from msgspec import json
+
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.records import SYSTEM, State, Writes
 from bucketlog.resets.ancestry import of_unknown_origin
 from bucketlog.resets.salvage import Salvage
+
+_KEY: Final = SYSTEM + b"lineages"
+
+
+def noting(lineages: list[Lineage]) -> Writes:
+    """A copy among the records, since the index is lost with `head`."""
+    return Writes([_KEY], [json.encode(lineages)])
+
+
+def noted_in(state: State) -> list[Lineage]:
+    """As the last recovery that these records came through knew them, with its own last."""
+    entry = state.get(_KEY)
+    return json.decode(entry[0], type=list[Lineage]) if entry else []
 
 
 def best_index(indexes: list[Index], held: Position) -> Index | None:
@@ -14,17 +32,23 @@ def best_index(indexes: list[Index], held: Position) -> Index | None:
     return max(indexes, key=merit, default=None)
 
 
-def ancestors(index: Index | None, salvage: Salvage, held: Position, disputed: tuple[int, int] | None) -> list[Lineage]:
+def ancestors(
+    index: Index | None, noted: list[Lineage], salvage: Salvage, held: Position, disputed: tuple[int, int] | None
+) -> list[Lineage]:
     """Checkouts on a lineage that is left out will be refused, and keep their files."""
     known, passed = index.lineages if index else [], salvage.ancestry.lineages
+    if noted:  # the index can add only what came after them
+        ids = [lineage.id for lineage in known]
+        known = noted + (known[ids.index(noted[-1].id) + 1 :] if noted[-1].id in ids else [])
     if shared := [number for number, lineage in enumerate(known, 1) if lineage.id in passed]:
         known = known[: shared[-1]]
     elif disputed:  # a fork of the other history would vouch for checkouts that hold its commits
-        known = [lineage for lineage in known if not lineage.fork or lineage.fork.round + 1 < disputed[0]]
+        known = [each for each in known if each in noted or not each.fork or each.fork.round + 1 < disputed[0]]
     else:  # what the index lacks, the names of objects show
         listed = sorted(salvage.first_rounds, key=salvage.first_rounds.__getitem__)
         since = min(salvage.first_rounds.get(id, held.round + 1) for id in passed)
-        older = [id for id in listed if id not in passed and salvage.first_rounds[id] < since]
+        after = noted[-1].fork.round + RECOVERY_GAP if noted and noted[-1].fork else 0
+        older = [id for id in listed if id not in passed and after <= salvage.first_rounds[id] < since]
         known = known + [of_unknown_origin(id) for id in older if id not in [lineage.id for lineage in known]]
     return known + [lineage for id, lineage in passed.items() if id not in [each.id for each in known]]
 

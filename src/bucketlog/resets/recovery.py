@@ -28,16 +28,16 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.places import backup_head
-from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.left_out import LeftOut
-from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
+from bucketlog.resets.lineages import ancestors, best_index, beyond_trail, noted_in, noting
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
-from bucketlog.resets.salvage import Salvage
+from bucketlog.resets.salvage import FoundSnapshot, Salvage
 from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
@@ -178,17 +178,17 @@ class _Recovery:
         records.carry(Changes(closings.keys, closings.values, [commit] * len(closings.keys)))
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
-        draft = Draft(start.lineage, start.commit, records.digest(commit), carried=records.carried())
-        id = new_id(start.round, 1, env.random)
-        decide_reset(draft, id, Note(env.author(), message), uploaded)
-        frame, home = draft.frame(start, client.time()), await new_home(client)
-
-        recent = checkout.recent_frames()
+        id, time, home = new_id(start.round, 1, env.random), client.time(), await new_home(client)
+        recent, noted = checkout.recent_frames(), noted_in(view)
 
         def new_head() -> Head:
             known, disputed = best_index(salvage.indexes, held), self._left_out.rounds
             started = Lineage(start.lineage, held, "recover", commit, held.commit, beyond_trail(disputed, recent))
-            index = Index([*ancestors(known, salvage, held, disputed), started], [], [], start.round, start.round)
+            lineages = [*ancestors(known, noted, salvage, held, disputed), started]
+            final = records.with_writes(noting(lineages), commit)
+            draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
+            decide_reset(draft, id, Note(env.author(), message), uploaded)
+            frame, index = draft.frame(start, time), Index(lineages, [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
             index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
@@ -196,7 +196,7 @@ class _Recovery:
         if recent:  # so that checkouts a little behind can prove that they are
             await extend_trail(client, held.store_id, stretch_of(recent))
         await self._take_outputs()
-        write = WriteState()
+        write, [frame] = WriteState(), new_head().frames
         write.id = id
         with naming_writes(write):
             async with self._withdrawn_if_refused(uploaded):
@@ -291,27 +291,35 @@ class _Recovery:
                 for other in heads.values():
                     if other.position.round < head.position.round:
                         await self._left_out.compare(other, head)
+        snapshots: dict[tuple[Place, Position], FoundSnapshot] = {}
         may_lead_on = True
         while may_lead_on:  # one place's rounds may continue another's
             before = checkout.position
             for place in places:
                 await self._go_to(place)
                 await salvage.run(place.found.body, is_sound=bool(place.found.head), may_skip=not place.is_live)
+                snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
             may_lead_on = len(places) > 1 and checkout.position != before
         salvage.require_nothing_unread()
         held = self._held = checkout.position
+        salvage.ancestry.add_forks(noted_in(checkout.view()))
         for place, head in heads.items():
-            for witness in self._predecessors.places if place.copy_of else ():
-                if witness is not place and self._left_out.is_in_doubt(head, held):
+            witnesses = [each for each in self._predecessors.places if place.copy_of and each is not place]
+            if head.position.round + RECOVERY_GAP <= held.round:  # the trail leads back from that recovery's fork
+                witnesses = list(dict.fromkeys([*witnesses, *places]))
+            for witness in witnesses:
+                if self._left_out.is_in_doubt(head, held):
                     await self._go_to(witness)
                     await salvage.trace_back(head.position.round, witness.last_head)
             await self._go_to(place)
             is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
             await self._left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)
             salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
-        snapshots = {at: url for at, url in salvage.snapshots.items() if at.digest != held.digest}
-        for tip, url in (salvage.last_commits | snapshots).items():
-            self._left_out.note_remains(url, tip, held, salvage.snapshot_dates.get(tip, 0))
+        for tip, url in salvage.last_commits.items():
+            self._left_out.note_remains(url, tip, held)
+        for (place, _), snapshot in snapshots.items():
+            await self._go_to(place)
+            await self._left_out.note_snapshot(place.url, snapshot.head, held, snapshot.stored_at)
         for place in places:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target

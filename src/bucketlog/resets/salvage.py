@@ -37,6 +37,11 @@ class _Span(Struct, frozen=True):
     lineage: bytes  # of the last
 
 
+class FoundSnapshot(Struct, frozen=True):
+    head: Head  # one that would restore it
+    stored_at: float  # at the latest
+
+
 class Salvage:
     """A round that is damaged or gone ends it there. If it `may_discard`, it looks for a way past unread ones."""
 
@@ -52,8 +57,7 @@ class Salvage:
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
-        self.snapshots: dict[Position, str] = {}
-        self.snapshot_dates: dict[Position, float] = {}  # the latest at which each may have been stored
+        self.snapshots: list[FoundSnapshot] = []  # at the place of the last run
         self.left_at: dict[str, int] = {}  # by URL: the round at which a kept forwarding address closed the place
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
@@ -65,7 +69,7 @@ class Salvage:
 
     async def run(self, head: bytes, *, is_sound: bool, may_skip: bool) -> None:
         """With `may_skip`, a snapshot can bridge rounds that are gone."""
-        held, self._spans, self._bridges = self._checkout.position, [], []
+        held, self._spans, self._bridges, self.snapshots = self._checkout.position, [], [], []
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
@@ -164,9 +168,8 @@ class Salvage:
     async def _note_snapshot(self, key: str) -> None:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.parts) == manifest.position.digest:  # or it is of an import or a rewind
-            self.snapshots[manifest.position] = self._client.bucket.url
-            self.snapshot_dates[manifest.position] = self._listed.get(key, 0) + _DATE_ROUNDING_S
-            self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
+            self._bridges.append(head := self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
+            self.snapshots.append(FoundSnapshot(head, self._listed.get(key, 0) + _DATE_ROUNDING_S))
 
     async def _note_head(self, data: bytes) -> None:
         with suppress(Corrupt):
