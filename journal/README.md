@@ -187,7 +187,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
 | [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | partly fixed |
 | [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | open |
-| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | partly fixed |
+| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
 | [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
@@ -245,7 +245,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-13](bug-hang-13-date-goes-back.md) | when the bucket's date goes back, puts end unknown for 30 s | fixed |
 | [hang-14](bug-hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
 | [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | partly fixed |
-| [hang-16](bug-hang-16-traced-job.md) | traced job | open |
+| [hang-16](bug-hang-16-traced-job.md) | traced job | fixed |
 | [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
@@ -319,9 +319,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | partly fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
-| [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | open |
+| [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
-| [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | open |
+| [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
 | [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
 | [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | open |
 | [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | open |
@@ -362,7 +362,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [runners-04](bug-runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
 | [runners-05](bug-runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | fixed |
 | [runners-06](bug-runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
-| [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | partly fixed |
+| [runners-07](bug-runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
 | [runners-08](bug-runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
 | [salvage-01](bug-salvage-01-second-recovery-takes-the-discarded-history.md) | a second `recover` brings back the history that the first discarded | fixed |
 | [salvage-02](bug-salvage-02-discard-takes-throttling-for-loss.md) | `recover --discard` takes throttling for lost objects | fixed |

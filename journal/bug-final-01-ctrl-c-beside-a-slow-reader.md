@@ -1,6 +1,6 @@
 # final-01: Ctrl-C beside a slow reader drops the results of finished jobs
 
-State: open
+State: fixed
 
 Found by: the tester of the last fixes, a model.
 
@@ -9,7 +9,9 @@ runs again.
 
 Cause: `jobs/execution.py` waits up to 1 s for the reader before it counts the exit as the job's own.
 
-No fix has been made. Meanwhile: Stop it with `WorkControl.drain`.
+Fix: From a command's exit until its verdict, a runner that is interrupted waits for that verdict, as it did for a
+lingering filter.
 
-Test: `test_ctrl_c_keeps_the_result_of_a_job_whose_output_is_still_being_read`, in `tests/known_issues/`, expected to
-fail.
+Cost: Such a Ctrl-C takes up to a second longer, or up to 10 s if the reader is over 4 MiB behind.
+
+Test: `test_ctrl_c_keeps_the_result_of_a_job_whose_output_is_still_being_read` in `tests/cli/test_cli_verdicts.py`.

@@ -1,14 +1,16 @@
 # hang-16: traced job
 
-State: open
+State: fixed
 
 Found by: the `jobs` tester, a model.
 
 Showed: A job under `strace` can stay frozen after an outage.
 
-Cause: Not confirmed. The watchdog's signal to go on seems to race with the tracer, which passes the stop on later
-(`supervisor/watchdog/family.py`).
+Cause: A thaw leaves alone what was stopped before the freeze. A process that its tracer held at a system call counted
+as such, and then met the freeze's SIGSTOP.
 
-No fix has been made. Meanwhile: Cancel and retry it.
+Fix: Only a process that a signal had stopped is left alone.
 
-Test: `test_a_traced_job_goes_on_after_an_outage`, in `tests/known_issues/`, expected to fail.
+Cost: A traced process that someone had stopped by a signal is woken too.
+
+Test: `test_a_process_that_its_tracer_held_at_the_freeze_is_woken` in `tests/supervisor/test_frozen_commands.py`.

@@ -1,6 +1,6 @@
 # job-11: a module that does its work on import runs again and again
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `field`, a model.
 
@@ -9,14 +9,12 @@ pending.
 
 Cause: Every failure to load counted as a runner that lacks the code, which uses no attempt.
 
-Fix: The job has started once its module is imported. Only a `SyntaxError`, or an `ImportError` that passed through none
-of the module's functions, leaves it to others. A module that does work at its top level and then fails at an `import`
-there is still tried again, since that looks just like a missing library.
+Fix: The job has started once its module is imported. An `ImportError` or `SyntaxError` leaves it to others only if the
+source of what ran shows no work (`jobs/failed_import.py`). In the modules that were being imported, that means no call
+but set-up such as `sys.path.insert`. In the workspace's modules that had loaded, calls that define a name are allowed
+too. Installed libraries are taken to do no work on import.
 
-Cost: A module that raises on import, or lacks the function, now fails the job instead of leaving it to another runner.
+Cost: A module that raises on import, lacks the function, or makes another call before its missing import now fails the
+job instead of leaving it to another runner.
 
-Test: `test_a_module_that_acts_on_import_has_had_its_start` and the one after it, in `tests/cli/test_cli_verdicts.py`.
-
-Still open: A job's module that does work at its top level, and then fails at an `import`, runs again without using an
-attempt. In `tests/known_issues/`, `test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start` is expected
-to fail.
+Test: `test_a_module_that_acts_on_import_has_had_its_start` and the two after it, in `tests/cli/test_cli_verdicts.py`.

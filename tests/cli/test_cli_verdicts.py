@@ -15,6 +15,23 @@ from bucketlog.jobs.relay import _STALLED_S
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 
 RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
+RUNNER_THAT_WAITS_FOR_ITS_READER = """
+import os, signal, bucketlog
+from bucketlog.jobs.relay import Relay
+
+async def finish_at_ctrl_c(relay, finish=Relay.finish):
+    os.kill(os.getpid(), signal.SIGINT)
+    await finish(relay)
+
+Relay.finish = finish_at_ctrl_c
+signal.signal(signal.SIGINT, signal.default_int_handler)
+os.dup2(os.pipe()[1], 2)  # which nobody reads
+with bucketlog.open() as db:
+    try:
+        db.work()
+    except KeyboardInterrupt:
+        pass
+"""
 
 
 def start_one(cli, teammate, definition, *options):
@@ -116,8 +133,19 @@ def test_a_killed_runners_result_goes_with_its_job(cli, teammate):
     assert list((cli.folder / ".bucketlog/results").iterdir()) == []
 
 
-@pytest.mark.parametrize("ending", ["raise SystemExit", "raise ValueError", "def late(): import nowhere\nlate()", ""])
+def test_ctrl_c_keeps_the_result_of_a_job_whose_output_is_still_being_read(cli, teammate):
+    define(cli, task=script(f"seq 20000; {RESULT}"))
+    teammate.jobs.submit("task", "one")
+    cli.start(command=[sys.executable, "-c", RUNNER_THAT_WAITS_FOR_ITS_READER]).communicate(timeout=PATIENCE_S)
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
+
+
+@pytest.mark.parametrize(
+    "ending",
+    ["raise SystemExit", "raise ValueError", "def late(): import nowhere\nlate()", "", "import nowhere", "import bad"],
+)
 def test_a_module_that_acts_on_import_has_had_its_start(cli, teammate, ending):
+    (cli.folder / "bad.py").write_text("bad syntax")
     (cli.folder / "mailer.py").write_text(f"open('sent', 'a').write('mail')\n{ending}\n")
     define(cli, task={"function": "mailer:main"})
     teammate.jobs.submit("task", "one")
@@ -125,8 +153,31 @@ def test_a_module_that_acts_on_import_has_had_its_start(cli, teammate, ending):
     assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
 
 
-def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate):
-    (cli.folder / "mailer.py").write_text("import nowhere\ndef main(job): pass\n")
+@pytest.mark.parametrize(
+    "sibling", ["open('sent', 'a').write('mail')", "n = open('sent', 'a').write('mail')\nimport no"]
+)
+def test_a_module_that_imports_a_script_has_had_its_start(cli, teammate, sibling):
+    (cli.folder / "sibling.py").write_text(sibling.format("open('sent', 'a').write('mail')"))
+    (cli.folder / "mailer.py").write_text("import sibling, nowhere")
+    define(cli, task={"function": "mailer:main"})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "",
+        "import pathlib, sys\nsys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))",
+        "import logging\nlog = logging.getLogger(__name__)\ndef helper(): input()",
+        "import settings",
+        "try:\n    import nowhere\nexcept ImportError as error:\n    raise ImportError(f'install {error.name}')",
+    ],
+)
+def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate, start):
+    (cli.folder / "settings.py").write_text("LIMITS = dict(a=1).copy()\nif __name__ == '__main__':\n    input()")
+    (cli.folder / "mailer.py").write_text(f"{start}\nimport nowhere\ninput()\ndef main(job): pass\n")
     define(cli, task={"function": "mailer:main", "attempts": 1})
     teammate.jobs.submit("task", "one")
     assert "nowhere" in work_until_idle(cli, code=1)[0]

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -71,3 +72,15 @@ def test_brief_jobs_wait_for_a_slow_reader(url, tmp_path, monkeypatch):
         db.commit(submit=[{"name": "job"}] * 10)
         db.work({"job": bucketlog.JobDefinition(command=["head", "-c", "10000", "/dev/zero"])}, until_idle=True)
     assert read == bytes(100_000)
+
+
+@pytest.mark.parametrize("has_stalled", [False, True])
+def test_output_is_left_out_only_for_a_reader_that_has_stalled(monkeypatch, has_stalled):
+    read, may_read = bytearray(), threading.Event()
+    monkeypatch.setattr(relaying, "write_all", lambda _, data: may_read.wait() and read.extend(data))
+    monkeypatch.setattr(relaying, "_STALLED_S", -1 if has_stalled else 600)
+    echo = relaying.Echo()
+    position = max(echo.write(bytes(100_000)) for _ in range(1000))  # as when that many slots end together
+    may_read.set()
+    until(lambda: len(read) == position)
+    assert read.endswith(relaying._LEFT_OUT) if has_stalled else position == 100_000_000

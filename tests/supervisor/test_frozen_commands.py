@@ -20,6 +20,19 @@ from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.supervisor.strays import create_marker
 from bucketlog_lab.store import Fault
 
+TRACER = """
+import ctypes, os, subprocess, time
+SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
+traced, ptrace = subprocess.Popen(["cat"], stdin=subprocess.PIPE), ctypes.CDLL(None).ptrace
+is_held = ptrace(SEIZE, traced.pid, 0, 0) == 0 == ptrace(INTERRUPT, traced.pid, 0, 0) and os.waitpid(traced.pid, 0)
+print(os.getpid() if is_held else 0, file=open("tracer.pid", "w"), flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.02)
+ptrace(DETACH, traced.pid, 0, 0)
+traced.communicate()
+open("ended", "w")
+"""
+
 
 class Holder:
     def __init__(self, stage, script, ttl=30, preparation=""):
@@ -60,6 +73,19 @@ def test_all_of_a_job_is_frozen_and_goes_on_to_write_under_the_new_lease(stage):
     assert not any(is_alive(stage.pid(name)) or stage.has(f"{name}.got") for name in ESCAPES)
     with bucketlog.open(stage.folder, max_staleness=0) as db:
         assert db.get("after").value == 1
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it uses Linux's ptrace")
+def test_a_process_that_its_tracer_held_at_the_freeze_is_woken(stage):
+    (stage.folder / "tracer.py").write_text(TRACER)
+    holder = Holder(stage, f"{sys.executable} tracer.py")
+    if not (tracer := stage.pid("tracer")):
+        pytest.skip("processes may not be traced here")
+    holder.do("lose")
+    until(lambda: is_stopped(tracer))
+    holder.do("resume")
+    (stage.folder / "go").touch()
+    until(lambda: stage.has("ended"))
 
 
 def test_a_paused_runners_job_is_frozen_before_anyone_else_has_its_lease(stage):

@@ -194,11 +194,12 @@ def test_a_lock_inside_itself_is_refused(shell):
 
 
 @pytest.mark.parametrize("redirection", ["", "> log"])
-def test_ctrl_c_ends_the_command_and_the_script_that_called_lock(shell, redirection):
+@pytest.mark.parametrize("outer", ["", "bucketlog lock a --", "bucketlog lock a -- bucketlog lock b --"])
+def test_ctrl_c_ends_the_command_and_the_script_that_called_lock(shell, redirection, outer):
     (shell.folder / "deploy").write_text(
         "import sys, time; print(file=open(sys.argv[1], 'w'), flush=True); time.sleep(60)"
     )
-    script = f"for site in eu us; do bucketlog lock x -- {sys.executable} deploy $site {redirection}; done"
+    script = f"for site in eu us; do {outer} bucketlog lock x -- {sys.executable} deploy $site {redirection}; done"
     with shell.at_terminal(script) as (bash, keyboard):
         shell.read("eu")
         os.write(keyboard, b"\x03")

@@ -248,7 +248,7 @@ class LiveAttempt:
             runner.readiness.stand_aside(stored.name, str(error))
             return False
         except asyncio.CancelledError:
-            if self._ending.is_lingering:  # its verdict comes once the grace is over
+            if self._ending.is_lingering:  # its verdict is about to come
                 await asyncio.wait([running], timeout=FAREWELL_S)
             raise
         finally:

@@ -45,7 +45,7 @@ class Ending(Struct):
 
     transcript: Transcript
     is_own: bool = False  # the code ended before it was told to, however late the runner saw that
-    is_lingering: bool = False  # the command has exited, and what it left behind has a grace
+    is_lingering: bool = False  # the command has exited, and its output or its result is still being taken
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
@@ -107,7 +107,7 @@ class Executor:
             if definition.function and unstarted.exists() and not ending.was_signalled:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
                 raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
-            ending.is_own = True
+            ending.is_own, ending.is_lingering = True, False
         if ending.transcript.tail:
             await self.echo.catch_up(stop)
 
@@ -224,7 +224,7 @@ class Executor:
         if os.environ.get("BUCKETLOG_DIR"):  # the runner may have been told of another checkout
             env["BUCKETLOG_DIR"] = str(workspace)
         try:
-            return await run_child(
+            exit = await run_child(
                 self._checkout,
                 tenure,
                 argv,
@@ -235,6 +235,8 @@ class Executor:
                 stop=stop,
                 on_lingering=on_lingering,
             )
+            on_lingering()
+            return exit
         finally:
             await relay.finish()
 

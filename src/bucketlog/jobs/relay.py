@@ -18,7 +18,8 @@ from bucketlog.jobs.transcript import Transcript
 
 _CHUNK_BYTES: Final = 1 << 16
 _AHEAD_BYTES: Final = 1 << 20  # jobs wait for a slow reader when they are this far ahead of it
-_MOST_BYTES: Final = 16 << 20
+_MOST_BYTES: Final = 16 << 20  # that are kept for a reader that has stalled
+_MOST_BYTES_FOR_A_SLOW_READER: Final = 256 << 20  # more than the full pipes of the most slots that a runner can have
 _STALLED_S: Final = 10.0
 _LAST_OUTPUT_WAIT_S: Final = 1.0
 _LOOK_S: Final = 0.05
@@ -37,7 +38,8 @@ class Echo:
     def write(self, data: bytes) -> int:
         """Never blocks. Gives the position that follows the data."""
         with self._changed:
-            if data and self._taken - self._written > _MOST_BYTES:
+            most_bytes = _MOST_BYTES if self._has_stalled() else _MOST_BYTES_FOR_A_SLOW_READER
+            if data and self._taken - self._written > most_bytes:
                 data = b"" if self._unwritten[-1] is _LEFT_OUT else _LEFT_OUT
             if data:
                 if not self._unwritten:
@@ -68,7 +70,10 @@ class Echo:
             await asyncio.sleep(_LOOK_S)
 
     def _has_reached(self, position: int) -> bool:
-        return self._written >= position or time.monotonic() - self._moved_at > _STALLED_S
+        return self._written >= position or self._has_stalled()
+
+    def _has_stalled(self) -> bool:
+        return time.monotonic() - self._moved_at > _STALLED_S
 
     def _write_all(self) -> None:
         with self._changed:

@@ -234,11 +234,11 @@ def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]
     return files
 
 
-def is_in_foreground() -> bool:
-    """Whether Ctrl-C at this process's terminal would reach it."""
+def foreground_group() -> int | None:
+    """The process group that Ctrl-C at this process's terminal would reach."""
     with suppress(OSError), open("/dev/tty", "rb", buffering=0) as terminal:
-        return os.tcgetpgrp(terminal.fileno()) == os.getpgrp()
-    return False
+        return os.tcgetpgrp(terminal.fileno())
+    return None
 
 
 class Terminal:

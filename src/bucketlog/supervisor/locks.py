@@ -17,10 +17,11 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.parents import InheritedFence
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
-from bucketlog.supervisor.commands import CannotExecute, is_in_foreground, watchdog
+from bucketlog.supervisor.commands import CannotExecute, foreground_group, watchdog
 from bucketlog.tasks import stop
 
 INTERRUPTED = 130
+_GROUPS_VARIABLE = "BUCKETLOG_LOCK_GROUPS"  # the process groups of the enclosing locks, which pass Ctrl-C on
 _LAST_CHANCE_S = 0.5  # for a grant that is in flight at an interrupt: one that we see, we can release
 
 
@@ -55,9 +56,16 @@ class _Interrupts:
     def exit(self, status: int) -> LockExit:
         return LockExit(status, status == INTERRUPTED and self.saw_ctrl_c)
 
-    def _on_signal(self, number: int) -> None:
+    @property
+    def groups(self) -> list[str]:
+        """Those through which Ctrl-C reaches this process."""
         # A script's `&` leaves us in the foreground, and ignores SIGINT to say that Ctrl-C is not for us.
-        if number == signal.SIGINT and self._previous[number] is not signal.SIG_IGN and is_in_foreground():
+        if self._previous[signal.SIGINT] is signal.SIG_IGN:
+            return []
+        return [*os.environ.get(_GROUPS_VARIABLE, "").split(), str(os.getpgrp())]
+
+    def _on_signal(self, number: int) -> None:
+        if number == signal.SIGINT and str(foreground_group()) in self.groups:
             self.saw_ctrl_c = True
         if not self.drain.is_set():
             if number != signal.SIGINT or self.saw_ctrl_c:  # Ctrl-C is for the command too
@@ -102,6 +110,7 @@ async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interr
             checkout,
             holding,
             argv,
+            env={_GROUPS_VARIABLE: " ".join(interrupts.groups)},
             stdin=None,
             stop=interrupts.stop,
             pass_on=interrupts.termination,

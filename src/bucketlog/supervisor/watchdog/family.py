@@ -241,7 +241,8 @@ class Family:
             members = self._members(with_nested=False)
             self._frozen = [member for member in members if member.name != WATCHDOG_NAME]
             if self._stopped_before is None:
-                self._stopped_before = {member.pid for member in self._frozen if member.state in _STOPPED}
+                # A tracer holds a process at each system call, and lets it go on only to meet our SIGSTOP.
+                self._stopped_before = {member.pid for member in self._frozen if member.state == b"T"}
             running = [each for each in self._frozen if each.state not in _STOPPED and each.pid not in signalled]
             # Parents come first, so that no shell sees its child stop and goes on without it.
             stopped = [member.pid for member in running if member.send(signal.SIGSTOP)]
