@@ -341,13 +341,13 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
 | [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
 | [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
-| [operator-05](bug-operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | open |
+| [operator-05](bug-operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | fixed |
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
 | [reads-01](bug-reads-01-late-reply-clears-the-divergence-mark.md) | a reply from before a rollback lets offline reads show lost records again | fixed |
 | [recover-01](bug-recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
 | [recover-02](bug-recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
 | [recover-03](bug-recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | partly fixed |
-| [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | partly fixed |
+| [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | fixed |
 | [recover-05](bug-recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
 | [recover-06](bug-recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
 | [recover-07](bug-recover-07-unfinished-recovery.md) | the snapshot of a recovery that never finished outranks later commits, and escapes erasure | partly fixed |
@@ -371,7 +371,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-05](bug-salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](bug-salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
 | [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | open |
-| [salvage-08](bug-salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | open |
+| [salvage-08](bug-salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](bug-salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](bug-salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
 | [streams-01](bug-streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |
@@ -380,3 +380,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [streams-04](bug-streams-04-first-open-after-the-main-thread.md) | a first `open` after the main thread had ended failed | fixed |
 | [streams-05](bug-streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
 | [streams-06](bug-streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
+| [recover-20](bug-recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |

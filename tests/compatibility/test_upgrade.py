@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import re
 import shutil
 import tarfile
 from contextlib import asynccontextmanager, suppress
@@ -20,6 +21,7 @@ from bucketlog.jobs import keys
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
+from bucketlog.protocol.format_1 import GUARD
 from bucketlog.protocol.frames import Note
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import Writes
@@ -161,13 +163,38 @@ async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(state, monkey
 
 
 @virtual
+async def test_an_older_recover_meets_the_new_format_from_the_upgrade_on():
+    """It reads each segment that this pattern puts above its own round, and stops at a later format."""
+    pattern = re.compile(r"lineages/[0-9a-f]+/segments/([0-9]{15})-[^/]*")
+
+    def stops_it():
+        later = [key for key in world.bucket.keys() if (it := pattern.fullmatch(key)) and int(it[1]) > last_round]  # noqa: SIM118
+        return any(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).version == FORMAT_VERSION for key in later)
+
+    async with released() as (world, _):
+        owner, last_round = await world.start("owner", follow=False), head_of(world).position.round
+        swap = world.bucket.inject("hold", "PUT", "head", count=1)
+        upgrading = owner.spawn(owner.db.upgrade(force=True))
+        await swap.reached()
+        assert stops_it()
+        swap.release()
+        await upgrading
+        await owner.db.snapshot()
+        await owner.db.gc(keep_history=0)
+        assert stops_it()
+        world.bucket.delete("head")
+        assert (await recover(owner)).commit < 10**12
+
+
+@virtual
 async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
     async with released() as (world, expected):
         follower, owner, before = await world.start("checkout"), await world.start("owner"), contents(world)
         last, done = head_of(world).position.commit, await owner.db.upgrade(force=True)
         assert (done.from_format, done.to_format, done.commit) == (1, 2, last + 1)
         changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
-        assert changed == {"head", *world.bucket.keys("leases/0")} and before.keys() == contents(world).keys()
+        assert changed == {"head", GUARD, *world.bucket.keys("leases/0")}
+        assert before.keys() | {(HOME, GUARD)} == contents(world).keys()
         assert world.bucket.count("PUT", "head") == 1
         await follower.db.sync()
         assert not [it for it in world.bucket.requests if it.client == follower.name and "/parts/" in it.key]

@@ -128,7 +128,7 @@ async def test_a_second_recovery_remembers_which_rounds_the_first_disputed():
         assert "theirs/0000" in await kept_records(b)
 
 
-@pytest.mark.parametrize("second", ["the same checkout"])
+@pytest.mark.parametrize("second", ["the same checkout", "one that takes the first's snapshot"])
 @virtual
 async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(second):
     with World() as world:

@@ -388,7 +388,21 @@ async def test_a_forced_recovery_takes_the_rest_of_a_place_whose_head_cannot_be_
         await a.db.snapshot()
         expected, world.bucket.place(NEW).faults = await records(a.db), []
         world.bucket.inject("internal", "GET", "head")
-        await recover_to(behind, NEW, force=True, timeout=3)
+        with pytest.raises(Unavailable, match="--discard"):
+            await recover_to(behind, NEW, force=True, timeout=3)
+        assert not world.bucket.place(NEW).objects
+        assert "LOST" in (await recover_to(behind, NEW, force=True, discard=True, timeout=3)).finding
+        assert await records((await start_at(world, "c", NEW)).db) == expected
+
+
+@virtual
+async def test_a_head_that_cannot_be_read_does_not_stop_a_forced_recovery_from_a_checkout_that_has_it():
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await fill(a.db, 3)
+        expected, world.bucket.place(NEW).faults = await records(a.db), []
+        world.bucket.inject("slow_down", "GET", "head")
+        await recover_to(a, NEW, force=True, timeout=3)
         assert await records((await start_at(world, "c", NEW)).db) == expected
 
 

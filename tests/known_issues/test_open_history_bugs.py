@@ -6,7 +6,7 @@ from contextlib import suppress
 from copies.places import BACKUP, FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import Scribbler, joined_records, recover
+from upkeep_helpers import joined_records, recover
 
 from bucketlog import Diverged, Error, HistoryGone, Unavailable
 from bucketlog_lab.simulation import virtual
@@ -77,21 +77,6 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
         expect(lease.is_lost, "the lease has a holder at each server")
 
 
-@open_bug("recover-04")
-@virtual
-async def test_a_far_operator_can_recover_a_rolled_back_store_that_is_in_use(world):
-    a, behind = await world.start("a", follow=False), await world.start("behind", follow=False)
-    earlier = world.bucket.read("head")
-    await a.db.put("saved", 1)
-    await a.db.close()
-    world.bucket.write("head", earlier)
-    Scribbler(behind, "since/", keys=1)
-    await asyncio.sleep(1)
-    world.bucket.distances_s["a"] = 0.2
-    with expect_no(Error, "412"):
-        await recover(a, discard=True)
-
-
 @open_bug("salvage-07")
 @virtual
 async def test_a_trail_that_can_never_be_read_does_not_stop_a_backup(world):
@@ -103,20 +88,6 @@ async def test_a_trail_that_can_never_be_read_does_not_stop_a_backup(world):
     with expect_no(Unavailable, "trail"):
         await a.run(a.db.backup(BACKUP))
     assert rot.fired
-
-
-@open_bug("salvage-08")
-@virtual
-async def test_a_checkout_that_only_took_a_snapshot_since_a_rollback_catches_up(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("first", 1)
-    b, earlier = await world.start("b", follow=False), world.bucket.read("head")
-    await a.db.put("second", 1)
-    world.bucket.write("head", earlier)
-    await b.run(b.db.snapshot())
-    await recover(a)
-    with expect_no(Diverged):
-        await b.db.sync()
 
 
 @open_bug("local-01")

@@ -36,10 +36,11 @@ from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
-from bucketlog.errors import Corrupt, Diverged, Error, HistoryGone, InvalidInput, NotLive, Unavailable
+from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, fenced_by, inside, new_block, own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
+from bucketlog.protocol.divergence import require_kept
 from bucketlog.protocol.documents import (
     encode_key,
     encode_text,
@@ -161,12 +162,7 @@ class AsyncDatabase(AsyncWrites):
                 )
             position = await checkout.wait_for_round(position.round, remaining_s)
         if to is not None and position.commit > max(to, RECOVERY_GAP):
-            for lineage in (await checkout.head()).index.lineages:
-                if lineage.cause == "recover" and lineage.fork and lineage.fork.commit < to < lineage.commit:
-                    raise HistoryGone(
-                        f"Commit {to} will never arrive: a recovery went on from commit {lineage.fork.commit}",
-                        advice="Have its write made again.",
-                    )
+            require_kept(to, (await checkout.head()).index.lineages)
         return Position.of(position)
 
     def follow(self) -> AsyncStream[Position]:

@@ -2,6 +2,7 @@
 
 1. Wait until no lease is held, since an older release can save nothing afterwards.
 2. Swap `head` for one in format 2, one commit further on. Older releases refuse it, and their swaps name another ETag.
+   Just before, upload the object that stops their `recover`.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting among the records, where a recovery finds it.
 """
@@ -21,8 +22,8 @@ from bucketlog.leases.expiry import Observations, survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unwrap_first
-from bucketlog.protocol.format_1 import turn_request
+from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
+from bucketlog.protocol.format_1 import GUARD, turn_request
 from bucketlog.protocol.frames import Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
@@ -47,7 +48,7 @@ class Upgrader:
         self._looked_at = -math.inf  # when the last look began
         self._watched_since: dict[str, float] = {}  # by grant: with no gap in which its holder may have been cut off
         self._dead: set[str] = set()
-        self._may_have_landed = False
+        self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
     async def look(self) -> Head:
@@ -146,6 +147,10 @@ class Upgrader:
             self.holders = self._holders_in(view)
             if self.holders and not force:
                 return False
+            if not self._is_guarded:
+                await client.swap(GUARD, wrap(Kind.SEGMENT, checkout.store_id, NO_LINEAGE, b""), CREATE)
+                self._is_guarded = True
+                continue
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=self._home_for(head) or home)
             body = head.then_noting(id, note, index, client.fine_time(), self._env.tuning).encode()

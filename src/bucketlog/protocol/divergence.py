@@ -1,7 +1,9 @@
 """Whether a local copy is a prefix of the bucket's log."""
 
-from bucketlog.errors import Diverged
-from bucketlog.protocol.frames import Frame
+from msgspec.structs import replace
+
+from bucketlog.errors import Diverged, HistoryGone
+from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -58,6 +60,14 @@ def require_ancestor(held: Position, head: Head) -> bool:
     return False
 
 
+def after_last_commit(held: Position, recent: list[Frame]) -> Position:
+    """`held`, less those of its last rounds that hold no commit."""
+    for frame in reversed(recent):
+        if frame.chain == held.chain and Verdict.COMMITTED not in frame.verdicts():
+            held = replace(held, round=frame.round - 1, chain=frame.previous, log_bytes=held.log_bytes - frame.size)
+    return held
+
+
 def require_known_forks(held: Position, head: Head) -> None:
     """For a copy that nothing proves a prefix: a recovery that the index has forgotten may have left it out."""
     ids = [lineage.id for lineage in head.index.lineages]
@@ -66,6 +76,23 @@ def require_known_forks(held: Position, head: Head) -> None:
     forks = [lineage.fork for lineage in head.index.lineages[ids.index(held.lineage) + 1 :] if lineage.fork]
     if forks and forks[0].round >= held.round + RECOVERY_GAP:
         raise diverged(f"it is at commit {held.commit}, and nothing shows that an earlier recovery kept its commits")
+
+
+def require_kept(commit: int, lineages: list[Lineage]) -> None:
+    """For a number that the log has passed. A recovery jumps over those that it lost."""
+    for lineage in lineages:
+        if lineage.cause == "recover" and lineage.fork and commit < lineage.commit:
+            if lineage.fork.commit < commit:
+                raise HistoryGone(
+                    f"Commit {commit} will never arrive: a recovery went on from commit {lineage.fork.commit}",
+                    advice="Have its write made again.",
+                )
+            if lineage.fork.commit - commit >= RECOVERY_GAP // 2:  # the lost numbers took up some of its jump
+                raise HistoryGone(
+                    f"Commit {commit} is from before a recovery, and nothing shows any more whether that kept it",
+                    advice="Read its records.",
+                )
+            return
 
 
 def _may_be_forgotten(held: Position, lineages: list[Lineage]) -> bool:

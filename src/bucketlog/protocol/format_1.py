@@ -16,6 +16,9 @@ from bucketlog.protocol.segments import SegmentRef
 
 _HOME = "init at "  # and then JSON, in the first lineage's cause
 
+# Releases of format 1 take this for the newest segment, so their `recover` stops at its format. Later ones ignore it.
+GUARD = "lineages/00/segments/999999999999999-upgraded"
+
 
 class _Front(Struct, array_like=True):
     position: Position

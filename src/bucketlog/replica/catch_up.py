@@ -7,12 +7,12 @@ from functools import partial
 from itertools import count
 
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.errors import Corrupt, HistoryGone
+from bucketlog.errors import Corrupt, Diverged, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.replica.rounds import read_attachments, read_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
@@ -88,6 +88,14 @@ class CatchUp:
 
     async def require_prefix(self, held: Position, head: Head, *, is_damaged: bool = False) -> None:
         """Before a copy is replaced, make sure that it holds nothing that the log lacks, or else keep it."""
+        try:
+            await self._require_prefix(held, head, is_damaged)
+        except Diverged:
+            if (settled := await self._kept_by_recovery(held, head)) is None:
+                raise
+            await self._require_prefix(settled, head, is_damaged)
+
+    async def _require_prefix(self, held: Position, head: Head, is_damaged: bool) -> None:
         if await self._is_in_history(held, head):
             return
         damage = None if is_damaged else await self._find_damage()
@@ -98,6 +106,14 @@ class CatchUp:
         if damage or not is_remembered:  # the trail proves its position, but not what someone may have edited
             with suppress(Corrupt) if is_damaged or damage else nullcontext():
                 await self.keep_copy()
+
+    async def _kept_by_recovery(self, held: Position, head: Head) -> Position | None:
+        """The round of the copy's last commit, if a recovery kept that and lost only the rounds after it."""
+        if head.position.round >= held.round + RECOVERY_GAP:
+            with suppress(Corrupt, Diverged):
+                if (settled := divergence.after_last_commit(held, self._local.recent_frames())) != held:
+                    return settled if await self.is_proven_prefix(settled, head) else None
+        return None
 
     async def is_proven_prefix(self, held: Position, head: Head) -> bool:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""

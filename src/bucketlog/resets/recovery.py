@@ -6,8 +6,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.bucket.interface import CREATE
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
+from bucketlog.bucket.interface import CREATE, WHATEVER
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import (
     Checkout,
@@ -29,7 +29,7 @@ from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.places import backup_head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.protocol.proposals import new_id
+from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
@@ -37,7 +37,7 @@ from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail, noted_in, noting
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
-from bucketlog.resets.salvage import FoundSnapshot, Salvage
+from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
@@ -46,6 +46,8 @@ from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 
 _LONGEST_PAUSE_S = 0.3
+_RACES_BEFORE_A_TURN = 2
+_TURN_S = 5.0
 
 
 async def recover(
@@ -138,6 +140,7 @@ class _Recovery:
                 f"The store may still be live at {' or '.join(earlier.unchecked)}, so nothing was changed",
                 advice="If it is lost for good, keep every writer away from there, and add --force.",
             )
+        self._require_heads_read(sources)
         await self._take(sources)
         if not force:
             self._require_not_left(sources)
@@ -149,6 +152,7 @@ class _Recovery:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
+            self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
             if not is_own and to.bucket.endpoint == self._origin.bucket.endpoint:
                 self._findings.append("This checkout goes to the new one.")
         return found
@@ -239,6 +243,8 @@ class _Recovery:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
                 return report
+            if found.head and self._left_out.commit is not None and retry.failures % _RACES_BEFORE_A_TURN:
+                await _ask_for_a_turn(client, found.head.position)
             await retry.pause(longest_s=_LONGEST_PAUSE_S)
             try:
                 found = await examine(client)
@@ -323,9 +329,16 @@ class _Recovery:
         for place in places:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target
-            if (found.store_id is None and not is_new) or place.is_live:
+            if (found.store_id is None and not (is_new or place.unread)) or place.is_live:
                 self._findings.append(_trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
+
+    def _require_heads_read(self, places: list[Place]) -> None:
+        """`force` speaks for a place that is gone. One that lists its `head` may only be throttled."""
+        status = self._checkout.status()
+        for place in places:
+            if place.unread and not (self._may_discard or (status and status.etag == place.found.replaces)):
+                raise unread(place.unread) from place.unread
 
     def _require_not_left(self, places: list[Place]) -> None:
         """A move keeps a copy of its forwarding address, which shows what a `head` that is past reading was."""
@@ -392,6 +405,15 @@ class _Recovery:
         key = names.new_object("heads", self._held, self._checkout.env.random)
         await client.create(key, found.body)
         return key
+
+
+async def _ask_for_a_turn(client: BucketClient, at: Position) -> None:
+    """Far from the writers of a rolled-back store, a swap never wins a race."""
+    env, turn_s = client.env, _TURN_S + 4 * client.latency_s
+    id = new_id(at.round, env.tuning.window_rounds, env.random)
+    turn = Turn(id, at.round, at.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s)))
+    ring = Post(env.random.randbytes(8), client.time() + turn_s, [turn]).encode(at)
+    await client.bucket.put(names.BELL, ring, replaces=WHATEVER, timeout_s=REQUEST_TIMEOUT_S)
 
 
 def _damaged_forward(url: str) -> NotLive:

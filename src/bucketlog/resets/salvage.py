@@ -131,8 +131,7 @@ class Salvage:
                 raise
         except Unavailable as error:  # a server may never give an object that has rotted
             if not self._may_discard:
-                advice = "Try again. If the server has lost that object for good, add --discard."
-                raise Unavailable(f"Nothing was recovered. {error.problem}", advice=advice) from error
+                raise unread(error) from error
             await self._stored_keys()  # which raises in an outage
             self._unread[leads_to] = error
             logger.warning("The recovery tries to do without an object. %s.", error.problem)
@@ -279,6 +278,11 @@ class Salvage:
     def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
+
+
+def unread(error: Unavailable) -> Unavailable:
+    advice = "Try again. If the server has lost that object for good, add --discard."
+    return Unavailable(f"Nothing was recovered. {error.problem}", advice=advice)
 
 
 def _is_segment(key: str) -> bool:

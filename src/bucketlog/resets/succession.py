@@ -26,6 +26,7 @@ class Place(Struct, eq=False):
     copy_of: Home | None = None
     awaited_after: int = -1  # the newest round of a forwarding address that leads here: even a copy may then open
     leads_on: bool = False  # its own forwarding address leads to a place that has been looked at
+    unread: Unavailable | None = None  # why its `head`, which is listed, could not be read
 
     def client(self) -> BucketClient:
         return self.server.at(self.url)
@@ -76,6 +77,7 @@ class Predecessors:
         self._remembered = remembered_home(checkout)
         self.places: list[Place] = []  # other than the new one
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
+        self.unread: list[str] = []  # those of them that gave no answer
         self.has_met_target = False
 
     async def visit(self, target: Place) -> None:
@@ -104,10 +106,11 @@ class Predecessors:
                 place = await look_at(client, server, remembered)
         except Unavailable as error:
             self.unchecked.append(f"{url} ({error.problem})")
+            self.unread.append(url)
             with suppress(Unavailable):  # if only `head` has rotted, the other objects still hold commits
                 async with aclosing(server.at(url)) as client:
                     if entry := await client.listed(names.HEAD):
-                        self.places.append(Place(server, url, Standing(entry.etag)))
+                        self.places.append(Place(server, url, Standing(entry.etag), unread=error))
             return
         if place.found.store_id in (None, self._checkout.store_id):
             self._seen[url, endpoint], place.awaited_after = place, after
