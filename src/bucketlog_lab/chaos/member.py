@@ -9,8 +9,10 @@ from typing import Any
 import msgspec
 
 from bucketlog import errors
+from bucketlog.tasks import call_on
 from bucketlog_lab.chaos.client import Client, Role
 from bucketlog_lab.chaos.files import Shown
+from bucketlog_lab.checker.renewals import recording_renewals
 from bucketlog_lab.fleet import Link
 from bucketlog_lab.simulation import records
 
@@ -18,8 +20,14 @@ _SHOWN_BATCH_MS = 5000  # a killed process loses its last batch, which only the 
 
 
 async def live(link: Link, role: Any) -> None:
-    client = Client(msgspec.convert(role, Role))
+    client, loop = Client(msgspec.convert(role, Role)), asyncio.get_running_loop()
+    with recording_renewals(
+        lambda event: call_on(loop, partial(client.note, event)), client.now, lambda _: client.name
+    ):
+        await _live(link, client)
 
+
+async def _live(link: Link, client: Client) -> None:
     async def wait_for_stop() -> None:
         await link.ask()
         client.stopping.set()

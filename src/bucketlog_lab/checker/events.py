@@ -116,6 +116,20 @@ class Started(_Event):
     name: str = ""  # of the job's definition
 
 
+class Stopped(_Event):
+    """The work that began under that grant ended."""
+
+    generation: int
+
+
+class Renewed(_Event):
+    """A job's runner asked for its grant at `at`, or sent a renewal then, and has had that confirmed."""
+
+    lease: str
+    generation: int
+    lasts_s: float
+
+
 class Raised(_Event):
     """The code of the job that started under that grant raised an exception."""
 
@@ -167,7 +181,8 @@ class Scheduled(_Event):
 class Troubled(_Event):
     """From `began` to `at` the process was dead, told to stop, or less able to use the bucket than the others.
 
-    With no process, it may have been any. An outage of the whole bucket is nobody's trouble.
+    With no process, it may have been any of its checkout, and with neither, any at all.
+    An outage of the whole bucket is nobody's trouble.
     """
 
     began: float
@@ -193,7 +208,7 @@ class Calm(_Event):
     """Faults have stopped, and their effects have had time to pass: whatever begins now must finish."""
 
 
-_Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Raised | Held | JobEnded
+_Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Stopped | Renewed | Raised | Held | JobEnded
 Event = _Answer | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
 
 _decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)

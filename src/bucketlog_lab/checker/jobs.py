@@ -1,11 +1,11 @@
-"""Each job has one result, starts again only for cause, and saves nothing once cancelled. Each slot runs once."""
+"""Each job has one result, and saves nothing once cancelled. Each slot runs once."""
 
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from bucketlog_lab.checker.events import Due, JobEnded, Logged, Raised, Scheduled, Started, Troubled
+from bucketlog_lab.checker.events import Due, JobEnded, Logged, Scheduled, Started
 from bucketlog_lab.checker.history import History
 
 
@@ -47,14 +47,11 @@ class Jobs:
         return any(after < entry.commit < before and state != "pending" for entry, state in self._changes[job])
 
 
-def check_jobs(history: History, knows_troubles: bool) -> None:
-    jobs = Jobs(history)
+def check_jobs(history: History, jobs: Jobs) -> None:
     _check_results(history, jobs)
     _check_cancels(history, jobs)
     _check_rewinds(history, jobs)
     _check_times(history, jobs)
-    if knows_troubles:
-        _check_causes(history, jobs)
 
 
 def _check_results(history: History, jobs: Jobs) -> None:
@@ -109,57 +106,3 @@ def _check_times(history: History, jobs: Jobs) -> None:
         marks = [schedule.served_from, *sorted(at for at in firsts if at > schedule.served_from), schedule.at]
         if any(later - earlier > 1.5 * schedule.period_s for earlier, later in pairwise(marks)):
             history.fail("schedule silenced", f"{schedule}, but jobs started only at {firsts}")
-
-
-def _check_causes(history: History, jobs: Jobs) -> None:
-    """Only its runner's trouble may cost a job an attempt, and only its own code may fail it."""
-
-    def was_troubled(process: str, since: float, until: float) -> bool:
-        troubles = history.all(Troubled)
-        return any(each.process in ("", process) and each.began <= until and each.at >= since for each in troubles)
-
-    def may_have_lost_a_lease(process: str, until: float) -> bool:
-        """Any will do: a write from a pool is fenced by all the leases that its process has open."""
-        cancelled = {job for job, cancel in jobs.entering("cancelled") if cancel.at <= until}
-        cancelled |= _cancelled_by_rewinds(history, jobs, until)
-        held = [each for each in history.all(Started) if each.process == process and each.at <= until]
-        return was_troubled(process, -math.inf, until) or any(not each.job or each.job in cancelled for each in held)
-
-    for job, starts in jobs.starts.items():
-        for first, second in pairwise(starts):
-            was_retried = jobs.had_ended(job, first.generation, second.generation)
-            claimed_at = min(first.at, history.log.get(first.generation, first).at)
-            if not was_retried and not was_troubled(first.process, claimed_at, second.at):
-                history.fail("needless start", f"{second}, though nothing had befallen the runner of {first}")
-    for job, loss in jobs.entering("lost"):
-        grant = max((each for each in jobs.grants[job] if each.commit < loss.commit), key=_commit, default=None)
-        if grant is None or not was_troubled(grant.author, grant.at, loss.at):
-            history.fail("job spent", f"job {job} was lost in commit {loss.commit}, though its runner was sound")
-    for job, failure in jobs.entering("failed"):
-        started = next((each for each in reversed(jobs.starts[job]) if each.generation < failure.commit), None)
-        errors = [each.error for each in history.all(Raised) if started and each.generation == started.generation]
-        if started is None or not errors:
-            history.fail("job spent", f"job {job} failed in commit {failure.commit}, though its code did not")
-        elif {"Unavailable", "OutcomeUnknown"} & set(errors):
-            history.fail("failed by an outage", f"job {job} failed in commit {failure.commit}, with {errors}")
-        elif errors == ["LeaseLost"] and not may_have_lost_a_lease(started.process, failure.at):
-            history.fail("job spent", f"job {job} failed for want of a lease, though its runner was sound")
-
-
-def _cancelled_by_rewinds(history: History, jobs: Jobs, until: float) -> set[str]:
-    """A job that had already saved its result had no lease for the rewind to end."""
-    rewinds = [
-        (it.rewound_to, it.commit) for it in history.log.values() if it.rewound_to is not None and it.at <= until
-    ]
-    return {
-        job["id"]
-        for to, at in rewinds
-        for commit, sent in history.write_at.items()
-        if sent.put and to < commit < at
-        for job in sent.submit
-        if not any(result < at for result in jobs.results.get(job["id"], ()))
-    }
-
-
-def _commit(entry: Logged) -> int:
-    return entry.commit

@@ -10,7 +10,20 @@ from functools import partial
 from types import MappingProxyType
 from typing import Any
 
-from bucketlog_lab.checker.events import Event, Failed, Held, Logged, Raised, Read, Reply, Seen, Sent, Started, Watched
+from bucketlog_lab.checker.events import (
+    Event,
+    Failed,
+    Held,
+    Logged,
+    Raised,
+    Read,
+    Reply,
+    Seen,
+    Sent,
+    Started,
+    Stopped,
+    Watched,
+)
 
 Sink = Callable[[Event], object]
 
@@ -262,6 +275,7 @@ class Recorder:
             yield
         finally:
             _fence.reset(token)
+            self.record(Stopped, generation=generation)
 
     def _read(self, began: float, place: Any, seen: list[Seen], staleness_s: float | None) -> None:
         self.record(Read, began=began, commit=place.commit, lineage=place.lineage, seen=seen, staleness_s=staleness_s)

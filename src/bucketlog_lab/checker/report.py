@@ -4,9 +4,10 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from bucketlog_lab.checker.causes import check_causes
 from bucketlog_lab.checker.events import Calm, Event, Failed, Read, Started, Watched
 from bucketlog_lab.checker.history import History, Violation
-from bucketlog_lab.checker.jobs import check_jobs
+from bucketlog_lab.checker.jobs import Jobs, check_jobs
 from bucketlog_lab.checker.leases import check_leases
 from bucketlog_lab.checker.model import Model
 from bucketlog_lab.checker.pipelines import check_pipelines
@@ -47,14 +48,16 @@ class Report:
 def check(events: Iterable[Event], *, clock_error_s: float = 0.0, knows_troubles: bool = False) -> Report:
     """`clock_error_s` bounds how far apart any two hosts' times may be.
 
-    With `knows_troubles`, whatever befell a runner has a `Troubled` event, so a second start without one is needless.
+    A second start needs a TTL without a renewal. With `knows_troubles`, whatever befell a runner has a `Troubled`
+    event, and it needs one of those in that time too.
     """
     history = History(events, clock_error_s)
     model = Model(history)
     check_writes(history, model)
     check_reads(history, model)
     check_leases(history)
-    check_jobs(history, knows_troubles)
+    check_jobs(history, jobs := Jobs(history))
+    check_causes(history, jobs, knows_troubles)
     check_pipelines(history)
     return Report(history.violations, _count_endings(history))
 
@@ -69,7 +72,6 @@ def _count_endings(history: History) -> Counter[str]:
             finished.append((sent.at, (replies[0].error or "ok") if replies else "no reply", sent.id, sent.checkout))
     for began, ending, operation, checkout in finished:
         endings[ending] += 1
-        # `outcome` rightly stays unknown once its part of the log has been collected or lost.
-        if began >= calm_at and ending not in ("ok", *_ANSWERS) and operation != "outcome":
+        if began >= calm_at and ending not in ("ok", *_ANSWERS):
             history.fail("did not finish", f"{operation} on {checkout} began at {began:.3f}, in calm, and got {ending}")
     return endings

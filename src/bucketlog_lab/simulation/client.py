@@ -16,7 +16,7 @@ from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.world import Machine, Node, World
 
 SECRET = "a token that a job let slip"
-_AFTERMATH_S = 4.0  # a lease that a trouble has all but used up may still end this much later
+_AFTERMATH_S = 1.0  # for a process to try again
 
 
 @dataclass
@@ -49,14 +49,16 @@ class Stage:
     def note(self, text: str) -> None:
         self.notes.append((true_time(), text))
 
-    def note_trouble(self, process: str = "", seconds: float = 0.0) -> None:
-        """From now on, something may cost that process its leases. With no process, it may be any."""
+    def note_trouble(self, process: str, seconds: float = 0.0) -> None:
+        """From now on, something may cost that process its leases."""
         now = true_time()
         self.events.append(Troubled(began=now, at=now + seconds + _AFTERMATH_S, process=process))
 
     def note_trouble_on(self, machine: Machine, seconds: float = 0.0) -> None:
-        for node in machine.all_nodes:
-            self.note_trouble(node.name, seconds)
+        """It covers the processes that the machine starts meanwhile."""
+        now = true_time()
+        for each in machine.neighbours:
+            self.events.append(Troubled(began=now, at=now + seconds + _AFTERMATH_S, checkout=each.name))
 
     def fail(self, rule: str, detail: str) -> None:
         if self.recorded is None:

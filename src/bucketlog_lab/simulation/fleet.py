@@ -18,7 +18,6 @@ from bucketlog_lab.simulation.world import Machine, Node
 CALM_TIMEOUT_S = 30.0
 _FOR_GOOD_S = 1e6  # a claim that a process sent before it died may land any time later
 _CLOCK_RATES = (1.0, 1.0, 0.995, 1.005)
-_GARBAGE = ("html_200", "corrupt_body", "short_body")
 
 
 class Member:
@@ -103,9 +102,7 @@ class Fleet:
                 if member.machine is node.machine and not stage.is_bucket_lost:
                     member.must_set_aside = True
             elif isinstance(error, Corrupt):
-                requests = stage.world.bucket.requests
-                has_grounds = is_damaged or any(sent.fault in _GARBAGE for sent in requests if sent.client == node.name)
-                has_grounds = has_grounds or _names_a_file_set_aside(error, node.machine)
+                has_grounds = is_damaged or _names_a_file_set_aside(error, node.machine)
             elif isinstance(error, NotRestored):
                 has_grounds, member.must_join = True, True
             else:

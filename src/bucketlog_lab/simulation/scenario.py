@@ -19,6 +19,7 @@ from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog.writer import timing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
+from bucketlog_lab.checker.renewals import recording_renewals
 from bucketlog_lab.simulation import holding, pipelines, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Client, Stage
@@ -56,8 +57,8 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **
     with (
         _without_cycle_collection(),
         World(seed, plan.tuning, bucket) as world,
+        recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
     ):
-        stage = Stage(world)
         crowds = mock.patch.multiple(
             timing,
             _SHARDED_CROWD=plan.sharded_crowd,

@@ -17,11 +17,13 @@ from bucketlog_lab.checker.events import (
     Logged,
     Raised,
     Read,
+    Renewed,
     Reply,
     Scheduled,
     Seen,
     Sent,
     Started,
+    Stopped,
     Troubled,
     Watched,
     encode,
@@ -84,6 +86,10 @@ def slots(*times):
     return [*starts, Scheduled(name="n", period_s=60, began=0, served_from=0, at=180)]
 
 
+def renewed(at):
+    return Renewed(at=at, process="a", lease="job/j", generation=1, lasts_s=29)
+
+
 EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
 SUBMITTED_AND_REWOUND = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), logged(2, rewound_to=0)]
 
@@ -134,6 +140,22 @@ BAD = {
     "a later trouble is taken for a cause": (
         "needless start",
         [*EXPIRED, *attempt(3, 40, "b"), Troubled(began=50, at=60, process="a")],
+    ),
+    "a trouble that cost no renewal is taken for a cause": (
+        "needless start",
+        [*EXPIRED, renewed(1), renewed(21), Troubled(began=22, at=23, process="a"), *attempt(3, 40, "b")],
+    ),
+    "a trouble before the last renewal is taken for a cause": (
+        "needless start",
+        [*EXPIRED, Troubled(began=2, at=3, process="a"), renewed(5), *attempt(3, 40, "b")],
+    ),
+    "another machine's full disk is taken for a cause": (
+        "needless start",
+        [*EXPIRED, renewed(5), Troubled(began=2, at=30, checkout="b"), *attempt(3, 40, "b")],
+    ),
+    "a job fails for the lease of a neighbour that had ended": (
+        "job spent",
+        [*neighbour_loses_its_lease(), Stopped(at=2.5, process="a", generation=2)],
     ),
     "a sound runner's job is lost": ("job spent", [*attempt(1, 1), logged(2, jobs={"j": "lost"})]),
     "a job fails without running": ("job spent", [logged(1, granted=["job/j"]), logged(2, jobs={"j": "failed"})]),
@@ -273,6 +295,12 @@ GOOD = {
         logged(2, "x"),
     ],
     "a dead runner's job starts again": [*EXPIRED, Troubled(began=2, at=2, process="a"), *attempt(3, 40, "b")],
+    "a runner's own disk is full for a TTL": [
+        *EXPIRED,
+        renewed(5),
+        Troubled(began=6, at=39, checkout="a"),
+        *attempt(3, 40, "b"),
+    ],
     "a failed job is retried": [
         *attempt(1, 1),
         Raised(at=2, generation=1, error="ValueError"),
@@ -324,6 +352,12 @@ def test_a_bad_history_breaks_its_rule(name):
 @pytest.mark.parametrize("name", GOOD)
 def test_a_surprising_but_legal_history_passes(name):
     assert check(GOOD[name], knows_troubles=True).violations == []
+
+
+@pytest.mark.parametrize("last_renewal_at, rules", [(5, []), (21, ["needless start"])])
+def test_where_troubles_are_not_known_a_second_start_still_needs_a_ttl_without_a_renewal(last_renewal_at, rules):
+    report = check([*EXPIRED, renewed(1), renewed(last_renewal_at), *attempt(3, 40, "b")])
+    assert [violation.rule for violation in report.violations] == rules
 
 
 def test_clock_error_excuses_only_what_it_can_explain():

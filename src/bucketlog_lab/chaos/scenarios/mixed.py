@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-from bucketlog import errors
 from bucketlog_lab.chaos import holding
 from bucketlog_lab.chaos.client import Activity, Client
 from bucketlog_lab.chaos.faults import COMBINER, FaultPhase
@@ -52,9 +51,7 @@ def play(host: Host) -> None:
 
 
 async def act(client: Client) -> None:
-    """Garbled replies may rightly be reported as `Corrupt`."""
     rng, options = client.rng, client.options
-    client.tolerated += (errors.Corrupt,)
     await client.open(rng.choice((0, 2.0, 5.0, None)), rng.choice((2.0, 5.0, 10.0)))
     gap_s = max(0.3, options["checkouts"] / 100)
     await asyncio.gather(
@@ -77,7 +74,6 @@ async def _announce_combining(client: Client) -> None:
 
 async def keep_house(client: Client) -> None:
     """Never killed. It rewinds, takes snapshots and collects, but only history that it has recorded for the checker."""
-    client.tolerated += (errors.Corrupt,)
     await client.open()
     recorded_through, recorded_at = client.role.start.commit, client.now()
 

@@ -12,7 +12,7 @@ from bucketlog_lab.simulation.world import Machine, Node
 
 def full_disk(phase: FaultPhase) -> None:
     machine, limits, seconds = phase.member().machine, phase.file_limits, phase.some_seconds()
-    phase.stage.note_trouble(seconds=seconds)  # the machine may start more processes meanwhile
+    phase.stage.note_trouble_on(machine, seconds)
     if phase.rng.random() < 0.5:
         machine.set_free_bytes(phase.rng.choice((0, 300, 2000)))
         phase.for_a_while(f"{machine.name}'s disk is full", lambda: machine.set_free_bytes(None), seconds)

@@ -5,6 +5,7 @@ import resource
 from collections.abc import Callable, Mapping
 from random import Random
 
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog_lab.checker.events import Frozen
 from bucketlog_lab.simulation.client import Stage
 from bucketlog_lab.simulation.fleet import Fleet, Member
@@ -126,7 +127,7 @@ class FaultPhase:
 
     def _on_fault(self, client: str, fault: Fault) -> None:
         if fault not in self.harmless:
-            self.stage.note_trouble(client, fault.seconds or _LONGEST_HOLD_S)
+            self.stage.note_trouble(client, _delay_s(fault))
 
     def _on_disk_write(self) -> None:
         node = running_loop().current
@@ -167,3 +168,12 @@ class FaultPhase:
         if limit != self._file_limit:
             self._file_limit = limit
             resource.setrlimit(resource.RLIMIT_FSIZE, _NO_FILE_LIMIT if limit is None else (limit, _NO_FILE_LIMIT[1]))
+
+
+def _delay_s(fault: Fault) -> float:
+    """The longest that it keeps a request's sender waiting, or the request from landing."""
+    if fault.kind.startswith("hold"):
+        return _LONGEST_HOLD_S
+    if fault.kind.startswith("hang"):
+        return REQUEST_TIMEOUT_S
+    return fault.seconds if fault.kind in ("late_write", "latency", "slow_reply", "drip_body") else 0.0

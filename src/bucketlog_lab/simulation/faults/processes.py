@@ -58,6 +58,5 @@ def clock_jump(phase: FaultPhase) -> None:
     machine.clock.jump(seconds := phase.rng.choice((0, 0, 10, 1000)))
     phase.stage.note_trouble_on(machine)
     if seconds:
-        phase.stage.note_trouble()
         phase.stage.events += [Leapt(at=true_time(), checkout=each.name) for each in machine.neighbours]
     phase.stage.note(f"{machine.name}'s date is out by {machine.clock.wall_error_s} s; its uptime gains {seconds} s")
