@@ -3,10 +3,10 @@
 from functools import partial
 
 import pytest
-from test_upgrade import assert_whole, start_at
-from test_upgrade import released as released_places
+from compatibility.test_upgrade import assert_whole, start_at
+from compatibility.test_upgrade import released as released_places
 from upkeep_helpers import recover
-from write_places import BACKUP, FIRST, HOME, NEW, describe
+from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
 
 from bucketlog import aio
 from bucketlog_lab.simulation import true_time, virtual

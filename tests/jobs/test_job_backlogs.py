@@ -85,6 +85,17 @@ async def test_a_slot_does_not_keep_the_attempts_that_it_has_ended(world, starts
 
 
 @virtual
+async def test_a_job_that_turns_out_long_does_not_hold_up_the_one_behind_it(world, starts):
+    db = (await world.start("director")).db
+    for name in "ab":
+        await start_runner(world, name, starts.definition())
+    await asyncio.sleep(10)
+    await db.commit(submit=backlog(100, lambda n: 600 if n == 10 else 0.2))
+    await until(lambda: len(starts) == 100)
+    assert all(abs(int(id) - place) <= 6 for place, id in enumerate(starts.ids))
+
+
+@virtual
 async def test_jobs_that_turn_out_long_do_not_starve_those_behind_them(world, starts):
     db = (await world.start("director")).db
     for number in range(6):

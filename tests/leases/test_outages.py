@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
+from waiting import until_async
 
 from bucketlog.errors import Error
 from bucketlog.job_clock import Winding, on_clock
@@ -224,3 +225,48 @@ async def test_a_watcher_that_starts_during_an_outage_waits_as_if_it_had_seen_it
         sweep(watcher)
         await outage
         assert await come_back(a, lease, delay_s=12)
+
+
+@pytest.mark.parametrize("prefix", ["head", "leases/"])
+@virtual
+async def test_either_sign_tells_a_new_watcher_that_there_has_just_been_an_outage(prefix):
+    """Its checkout's polls have been failing, or else its own tries for a seat."""
+    with World() as world:
+        a, watcher = await world.start("a"), await world.start("w")
+        lease = await a.run(claim(checkout_of(a), "job/j", 3))
+        await watcher.db.sync()
+        outage = asyncio.create_task(outage_of(world, 30, None, prefix))
+        await (outage if prefix == "head" else asyncio.sleep(1))
+        sweeper = sweep(watcher)
+        sweeper._spares_jobs_until = 0  # this would cover for both
+        await outage
+        await until_async(lambda: sweeper.election.is_seated, limit_s=100, every_s=0.1)
+        assert await come_back(a, lease, delay_s=12)
+
+
+@pytest.mark.parametrize("before", ["the revocation", "the closing"])
+@virtual
+async def test_a_lapse_that_begins_after_a_sweep_still_spares_the_job(before, monkeypatch):
+    with World() as world:
+        a, watcher = await world.start("a"), await world.start("w")
+        sweeper, lease = sweep(watcher), await take_job(a)
+        await asyncio.sleep(20)
+        a.pause()
+        await asyncio.sleep(1)
+        renewed = world.bucket.read(key := lease.grant.heartbeat)
+
+        def begin_expiry(*arguments):
+            monkeypatch.undo()
+            sweeper._begin_expiry(*arguments)
+            watcher.pause()
+
+        if before == "the revocation":
+            monkeypatch.setattr(sweeper, "_begin_expiry", begin_expiry)
+        else:
+            world.bucket.on_write = lambda written, _: written == key and watcher.pause()
+        await until_async(lambda: watcher.paused, limit_s=2 * TTL, every_s=0.1)
+        await asyncio.sleep(2 * TTL)
+        watcher.resume(), a.resume()
+        await asyncio.sleep(10)
+        assert (world.bucket.read(key) == renewed) == (before == "the revocation")
+        assert await come_back(a, lease)
