@@ -381,3 +381,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [streams-05](bug-streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
 | [streams-06](bug-streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
 | [recover-20](bug-recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |
+| [known-01](bug-known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |

@@ -18,8 +18,10 @@ A lead is a suspicion with no script. One that was reproduced has a [file of its
 
 Testers and fixers left these, from reading the code unless it says otherwise:
 
-- The simulation's seed 4516, near db6e498, failed "job spent": a sound runner lost its claim after a recovery. It did not
-  repeat on a later commit, and its cause is unknown.
+- The simulation's seed 4516 fails "job spent" at 83e2820. The recovery had no part in it. Under that seed's tiny tuning a
+  claim took 13 s to land, over four TTLs, and its runner heard of it ahead of its own copy. A lease needs a recent `head` that
+  shows it, so this one had lapsed at once. Regaining it took longer than a TTL too, so the job showed as `lost` for 5 s, and
+  then ran once. It is an overload like [extra-03](bug-extra-03-overfull-link.md), and at the default TTL needs a commit of 60 s.
 - An erasure spares each attachment named at or after the oldest one in use, and an import still under way may bring a value back.
 - `recover --to --force`, while only `head` is throttled, may drop the commits in `head` without `--discard`.
 - An async database has no guard against use after a fork.

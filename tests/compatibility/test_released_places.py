@@ -5,8 +5,8 @@ from functools import partial
 import pytest
 from compatibility.test_upgrade import assert_whole, start_at
 from compatibility.test_upgrade import released as released_places
-from upkeep_helpers import recover
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
+from upkeep_helpers import recover
 
 from bucketlog import aio
 from bucketlog_lab.simulation import true_time, virtual

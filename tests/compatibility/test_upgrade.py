@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from upkeep_helpers import head_of, recover, until
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, SMALL, describe
+from upkeep_helpers import head_of, recover, until
 
 from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of

@@ -1,7 +1,4 @@
-"""With any one operation on a checkout's files failing, or all from there on, each answer is right or is refused.
-
-WIDE=1 fails every operation, and not a sample.
-"""
+"""With any one operation on a checkout's files failing, or all from there on, each answer is right or is refused."""
 
 import asyncio
 import builtins
@@ -10,7 +7,6 @@ import io
 import os
 import shutil
 from contextlib import ExitStack, contextmanager, suppress
-from random import Random
 from unittest import mock
 
 import pytest
@@ -21,9 +17,8 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
 
-NAMES = "open read pread write pwrite ftruncate fsync rename replace link unlink mkdir stat fstat listdir scandir access"
+NAMES = "open read pread write pwrite ftruncate fsync rename replace link unlink mkdir stat fstat listdir access"
 OPERATIONS = [(io, "open"), (builtins, "open"), *((os, name) for name in NAMES.split())]
-SAMPLE = 60
 
 
 class FailingDisk:
@@ -121,10 +116,36 @@ async def attempt(stored, first=0, count=0):
 @pytest.mark.parametrize("lag", ["none", "replay", "restore"])
 def test_answers_are_right_or_refused_and_the_checkout_works_afterwards(lag, count, tmp_path):
     operations, wrong = list(enumerate(attempt(stored := make_store(tmp_path, lag)))), []
-    assert len(operations) >= SAMPLE
-    for first, operation in operations if os.environ.get("WIDE") else Random(lag).sample(operations, SAMPLE):
+    assert len(operations) >= 60
+    for first, operation in operations:
         try:
             attempt(stored, first, count)
         except Exception as error:
             wrong.append(f"{first}, {operation}: {error!r:.300}")
     assert not wrong, "\n".join(wrong)
+
+
+@virtual
+async def read_offline_after_a_write_that_the_disk_could_not_take(first=0, count=0):
+    with World() as world:
+        writer = await world.start("mine", follow=False)
+        await writer.db.put("k", "old")
+        world.bucket.on_write = lambda *_: writer.machine.set_free_bytes(0)
+        await writer.db.put("k", "new")
+        writer.crash()
+        world.bucket.inject("outage")
+        disk = FailingDisk(node := writer.machine.new_node(), first, count)
+
+        async def read():
+            async with await node.open(follow=False, max_staleness=None, timeout=1) as db:
+                assert (await db.get("k")).value == "new", disk.operations[first:]
+
+        with disk.in_force(), suppress(Error):
+            await node.run(read())
+        return disk.operations
+
+
+@pytest.mark.parametrize("count", [1, 10**6], ids=["once", "from then on"])
+def test_no_failure_hides_that_the_copy_lacks_a_saved_write(count):
+    for first in range(len(read_offline_after_a_write_that_the_disk_could_not_take())):
+        read_offline_after_a_write_that_the_disk_could_not_take(first, count)

@@ -130,10 +130,11 @@ async def state_at(world, url):
     await node.run(node.join())
     async with await node.open(follow=False) as db:
         assert not (await db.verify(bucket=True)).repaired
-        state = await describe(db) 
+        state = await describe(db)
         state["output"] = [it.text async for it in db.jobs.logs("raised" if "raised" in state["jobs"] else "finished")]
     # A recovery draws its commit's number, and a second try may repeat a commit that changes nothing.
-    state["log"] = list(dict.fromkeys((kind, commit if kind == "commit" else 0) for commit, kind, *_ in state["log"]))
+    log = [(kind, kind == "commit" and commit) for commit, kind, _, keys in state["log"] if keys or kind != "commit"]
+    state["log"] = list(dict.fromkeys(log))
     state["records"] = [[key, value, key.startswith("new/") or version] for key, value, version in state["records"]]
     return state | {"leases": [it for it in state["leases"] if it[0] != "upkeep"]}
 

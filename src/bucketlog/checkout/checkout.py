@@ -17,7 +17,7 @@ from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
-from bucketlog.local.disk import unusable
+from bucketlog.local.disk import is_absent, unusable
 from bucketlog.local.state import CopyStatus
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Decision, Verdict
@@ -391,10 +391,17 @@ class Checkout:
         """A write is called saved only once none of the checkout's processes can read past it."""
         chains = (frame.chain for frame in reversed(self._replica.latest) if frame.round == saved.round)
         self._local.owed.add(saved.round, next(chains, b""))
-        with suppress(Corrupt, DiskError, Diverged, NotRestored):  # such a copy answers no read
-            if self._local.owed.is_unnoted and self.position.round < saved.round:
-                raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
+        if self._local.owed.is_unnoted and self._may_be_read_before(saved.round):
+            raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
         return saved
+
+    def _may_be_read_before(self, round: int) -> bool:
+        try:
+            return self.position.round < round
+        except (Corrupt, DiskError):  # the disk may come back with the copy as it was, unless that has been deleted
+            return not is_absent(self._local.folder)
+        except (Diverged, NotRestored):  # such a copy answers no read
+            return False
 
     async def update(
         self,

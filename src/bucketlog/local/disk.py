@@ -31,6 +31,15 @@ def disk_errors(path: Path) -> Iterator[None]:
         raise unusable(path, error.strerror or error) from error
 
 
+def is_absent(path: Path) -> bool:
+    """False if the disk cannot say."""
+    try:
+        os.stat(path)
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return False
+
+
 def require_room(env: Environment, folder: Path, size: int) -> None:
     """Called before every write of the local copy."""
     with disk_errors(folder):

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
-from bucketlog.local.disk import damaged
+from bucketlog.local.disk import damaged, disk_errors
 from bucketlog.local.machine_cache import SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
@@ -85,4 +85,5 @@ class Files:
 
     def sweep(self) -> bool:
         """False if some old files are still in use."""
-        return sweep(self.folder, lambda: self.state().table_sets, self.database.make_durable)
+        with disk_errors(self.folder):
+            return sweep(self.folder, lambda: self.state().table_sets, self.database.make_durable)

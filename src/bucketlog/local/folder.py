@@ -27,10 +27,11 @@ class Membership(msgspec.Struct, frozen=True):
 def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.environ, cwd: str = "") -> Path:
     """The nearest checkout at or above `start`. A job that has gone outside any still has its runner's."""
     path = Path(start).resolve()
-    if path.is_dir():
-        for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
-            if (directory / FOLDER_NAME).is_dir():
-                return directory / FOLDER_NAME
+    with disk_errors(path):
+        if path.is_dir():
+            for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
+                if (directory / FOLDER_NAME).is_dir():
+                    return directory / FOLDER_NAME
     raise NotRestored(
         f"There is no checkout in or above {path}", advice="Run `bucketlog join URL` or `bucketlog init URL`."
     )

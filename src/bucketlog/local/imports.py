@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Final
 
 from bucketlog.environment import Environment
-from bucketlog.local.disk import entries, remove_tree, try_lock
+from bucketlog.local.disk import disk_errors, entries, remove_tree, try_lock
 
 IMPORTS: Final = "imports"
 _KEPT_S: Final = 24 * 3600
@@ -13,7 +13,9 @@ _KEPT_S: Final = 24 * 3600
 
 def sweep_workspaces(folder: Path, env: Environment, older_than_s: float = _KEPT_S) -> None:
     """Delete what interrupted imports have left."""
-    for path in entries(folder / IMPORTS):
+    with disk_errors(folder):
+        paths = entries(folder / IMPORTS)
+    for path in paths:
         with suppress(OSError):
             is_old = not older_than_s or env.wall_time() - path.stat().st_mtime >= older_than_s
             if is_old and (lock := try_lock(path)):

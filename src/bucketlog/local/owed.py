@@ -41,7 +41,7 @@ class OwedRound:
     def on_disk(self) -> Owed:
         if not ((seen := self._seen).path and os.access(seen.path, os.F_OK)):
             with disk_errors(self.folder):
-                seen = self._look() if os.access(self._name, os.F_OK) else Owed()
+                seen = self._look()
         return seen
 
     def prepare(self) -> None:

@@ -13,7 +13,7 @@ from traceback import walk_tb
 from weakref import WeakSet
 
 from bucketlog.errors import DiskError, Error, OutcomeUnknown
-from bucketlog.local.disk import Descriptor, add_flag, entries, remove_flag, try_lock, unusable
+from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
@@ -204,7 +204,7 @@ class Doubts:
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
         ids = dict(self._own)
-        if os.access(self._folder, os.F_OK):
+        with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
                     ids[bytes.fromhex(path.name)] = None
