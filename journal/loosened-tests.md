@@ -1,7 +1,7 @@
 # Tests that were loosened after a failure
 
 A reading of the history found eight groups of tests that were made to ask less after they had failed. A model that wrote
-none of them judged whether each had been wrong. None was changed, so the last part of each section is still to do.
+none of them judged whether each had been wrong. The last part of each section says what has been done since.
 Verdicts are by reading, except where a run is given.
 
 ## loose-01: excuses for a second start
@@ -12,7 +12,10 @@ land late, starts are ordered by their grants, and a runner that is stopping may
 One failed request, however, excuses its process for 22 s, and a full disk excuses every runner. A `LeaseLost` in a
 job is excused if its process ever had any trouble. Chaos runs check no causes.
 
-To do: excuse a start only if that runner went without a renewal for its TTL, and check that in chaos runs too.
+Done, in `checker/causes.py`: the runner must have gone its TTL without a confirmed renewal, or have handed the job back.
+Chaos runs check that much. The simulation also asks for a trouble of that runner's since its last renewal. A refused request
+counts for 1 s, and a full disk only for its own machine. A `LeaseLost` needs a neighbour that ran at the same time. A move,
+a recovery and a leap of a clock still excuse every runner.
 
 ## loose-02: `Corrupt` after a garbled reply
 
@@ -21,7 +24,7 @@ A garbled reply is [no evidence of damage](false-reads.md). With the excuse take
 pass. Chaos `mixed` was not tried without it. The excuse for a leap of the boot clock is sound, since to a holder that
 is a pause. `outcome` is exempt from the check of progress, which is right only once history has passed the write.
 
-To do: drop both excuses for `Corrupt` and run all the seeds. Narrow the exemption to `HistoryGone`.
+Done: both excuses for `Corrupt` are gone, and `outcome` may end only in `HistoryGone`, as any call may.
 
 ## loose-03: faults that the simulation leaves out
 
@@ -37,14 +40,14 @@ knows two histories.
 Commit c8696f7. **The first test was wrong:** when requests fail at random, no bound holds for every run. But 3 late
 of 50 is looser than the promised 1 in 100. None of the 50 seeds is late now, and a late one must end within three TTLs.
 
-To do: allow 1 of 50, or use more seeds.
+Done: it allows 1 of 50.
 
 ## loose-05: the order of a backlog
 
 Commit 656587d. **The first test was not wrong.** "Within 6 places" gave way to "within 5 s" on a larger workload, which
 tests something else. The first test, unchanged, passes on today's code.
 
-To do: put it back beside the other.
+Done: it is back, beside the other.
 
 ## loose-06: a paused writer, and short scripts
 
@@ -74,4 +77,5 @@ To do: report that first period's polls beside the rest.
 before a revocation matters most, since without it a job could start twice. With it taken out, the 91 tests
 of outages still pass.
 
-To do: a test in which an outage is noticed between a sweep and its revocation, and another before the grant is closed.
+Done, in `tests/leases/test_outages.py`: both second looks, and both signs that a watcher began during an outage. Each of
+the four was taken out, and its test failed. The lesser survivors remain.

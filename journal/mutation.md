@@ -57,9 +57,6 @@ They were sorted by reading, not by proof.
 
 These are real gaps:
 
-- **The reprieve after an outage.** Its main rules each have a test. The second looks just before a heartbeat is revoked
-  and a grant closed have none, nor has either sign that a watcher began during an outage. They can only delay a
-  takeover, but a mistake there would start a job twice.
 - **A large commit that 0.1.0 posts.** No direct test has a combiner judge one ahead.
 - **A write's lineage,** when another process brings the copy past a rewind during the poll. No direct test reaches the
   second look. Without it the write gets a groundless `Conflict`.
