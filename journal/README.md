@@ -340,7 +340,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operator-01](bug-operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
 | [operator-02](bug-operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
 | [operator-03](bug-operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
-| [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | partly fixed |
+| [operator-04](bug-operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | fixed |
 | [operator-05](bug-operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | fixed |
 | [operator-06](bug-operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
 | [reads-01](bug-reads-01-late-reply-clears-the-divergence-mark.md) | a reply from before a rollback lets offline reads show lost records again | fixed |
@@ -370,7 +370,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](bug-salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](bug-salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](bug-salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
-| [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | open |
+| [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | partly fixed |
 | [salvage-08](bug-salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](bug-salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](bug-salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |

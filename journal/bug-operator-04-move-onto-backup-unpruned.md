@@ -1,17 +1,20 @@
 # operator-04: a `move` onto a backup puts erased values into the live store
 
-State: partly fixed
+State: fixed
 
-**Found by** the tester of the operator's tools, a model.
+Found by: the tester of the operator's tools, a model.
 
-**Showed.** After a backup, an erasure and a move onto that backup, the old part and a deleted job's output were at the
-live place.
+Showed: After a backup, an erasure and a `move` or `recover --to` onto that backup, the old part and a deleted job's
+output were at the live place.
 
-**Cause.** A move copied as a backup does, but did not prune.
+Cause: A move copied as a backup does, but did not prune. A recovery left the old objects for the length of the history.
 
-**Fix.** It prunes its target before it closes the old place. `recover --to` a backup still leaves the old objects on
-purpose, until an erasure, and a deleted job's output until a runner next prunes.
+Fix: A move prunes its target before it closes the old place. A recovery deletes the output of jobs that its ledger has
+dropped. If the store's history begins later than its setting explains, it also deletes the copy's old objects, once it
+has landed.
 
-**Cost.** None known.
+Cost: A recovery that leaves commits out deletes nothing, since the backup may be their last copy, and its report says
+to erase again. A recovery that is killed just after its swap needs that too. A checkout that never heard of the erasure
+cannot repeat it.
 
-**Test.** In `tests/copies/test_job_output.py`, `test_a_move_onto_a_backup_drops_what_the_store_has_erased`.
+Test: `tests/copies/test_erasure_after_recovery.py`, and the last two in `tests/copies/test_job_output.py`.

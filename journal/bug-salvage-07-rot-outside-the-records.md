@@ -1,15 +1,18 @@
 # salvage-07: a rotted output, trail or anchor blocks `backup` or `recover`
 
-State: open
+State: partly fixed
 
 Found by: the tester of the fixes to salvage, a model.
 
-Showed: On MinIO, a job's output, the trail or the anchor that has rotted on disk makes `backup` or `recover` exit 7 for
+Showed: On MinIO, a job's output, the trail or the anchor that had rotted on disk made `backup` or `recover` exit 7 for
 good.
 
-Cause: MinIO answers 503 for such an object for ever, and copying passes over only one that is missing or arrives
+Cause: MinIO answers 503 for such an object for ever, and copying passed over only one that was missing or arrived
 damaged.
 
-No fix has been made. Meanwhile: Delete a rotted output. Otherwise `recover --to` a new prefix.
+Fix: `backup` does without the trail, and warns. If it cannot read an output, it finishes the rest and then exits 7,
+naming it. `recover --discard` does without either.
 
-Test: `test_a_trail_that_can_never_be_read_does_not_stop_a_backup`, in `tests/known_issues/`, expected to fail.
+Cost: A failed read proves no loss, so `move` and `gc` still stop until the object is deleted.
+
+Test: none for the anchor, which is still open. `tests/copies/test_unreadable_objects.py` has the rest.

@@ -154,3 +154,19 @@ async def test_a_move_onto_a_backup_drops_what_the_store_has_erased():
         await a.db.gc(keep_history=0)
         await a.db.move(BACKUP)
         assert erased and not erased & set(place.keys())
+
+
+@pytest.mark.parametrize("target", [BACKUP, NEW])
+@virtual
+async def test_a_recovery_from_a_backup_drops_the_output_of_a_job_that_was_deleted_since(target):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await run_job(world, "deleted")
+        deleted = outputs(world.bucket)
+        await run_job(world, "kept")
+        kept = outputs(world.bucket).keys() - deleted
+        await a.db.backup(BACKUP)
+        await a.db.jobs.delete("deleted")
+        world.bucket.delete("head")
+        await recover_to(a, target)
+        assert deleted and kept and outputs(world.bucket.place(target)).keys() == kept

@@ -1,8 +1,8 @@
 """Open bugs in which a value outlives its erasure."""
 
 import pytest
-from copies.places import BACKUP, recover_to
-from maintenance.test_erasure import SECRET, holds_secret, objects_with_secret
+from copies.places import recover_to
+from maintenance.test_erasure import SECRET, objects_with_secret
 from open_bugs import expect, open_bug
 
 from bucketlog import OutcomeUnknown
@@ -31,20 +31,6 @@ async def test_an_erasure_outlasts_a_ring_that_the_server_applies_late(world):
     assert not objects_with_secret(world)
     ring.release()
     expect(not objects_with_secret(world), f"the value is back, in {objects_with_secret(world)}")
-
-
-@open_bug("operator-04")
-@virtual
-async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(world):
-    a, place = await world.start("a"), world.bucket.place(BACKUP)
-    await a.db.put("token", SECRET)
-    await a.db.snapshot()
-    await a.run(a.db.backup(BACKUP))
-    await a.run(erase(a.db))
-    await a.run(a.db.close())
-    await recover_to(a, BACKUP, force=True, discard=True)
-    holding = [key for key, found in place.objects.items() if holds_secret(found.body)]
-    expect(not holding, f"the value is in the live store, in {holding}")
 
 
 @open_bug("recover-07")

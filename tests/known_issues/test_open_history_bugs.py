@@ -3,12 +3,12 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import BACKUP, FAR, HOME, start_at
+from copies.places import FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import joined_records, recover
 
-from bucketlog import Diverged, Error, HistoryGone, Unavailable
+from bucketlog import Diverged, Error, HistoryGone
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -75,19 +75,6 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
     with suppress(Error):
         await take(await start_at(world, "b", HOME, FAR))
         expect(lease.is_lost, "the lease has a holder at each server")
-
-
-@open_bug("salvage-07")
-@virtual
-async def test_a_trail_that_can_never_be_read_does_not_stop_a_backup(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("k", 1)
-    await a.db.snapshot()
-    await a.db.gc(keep_history=0)
-    rot = world.bucket.inject("slow_down", "GET", "lineages/trail")  # as MinIO answers for a rotted object
-    with expect_no(Unavailable, "trail"):
-        await a.run(a.db.backup(BACKUP))
-    assert rot.fired
 
 
 @open_bug("local-01")

@@ -159,6 +159,7 @@ async def recover_async(
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
     if the old place is live, and does not close it.
     """
+    from bucketlog.jobs.output import pruned_in
     from bucketlog.resets.recovery import recover
 
     require_message(message)
@@ -169,7 +170,9 @@ async def recover_async(
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout, to, endpoint, profile) as target:
-            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, force, discard)
+            return await recover(
+                checkout, message, dry_run, ambient_fences(checkout), target, force, discard, pruned_in
+            )
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -11,13 +11,22 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, DamagedObject, Deadline, Missing, Retry
+from bucketlog.bucket.client import (
+    REQUEST_TIMEOUT_S,
+    Action,
+    BucketClient,
+    DamagedObject,
+    Deadline,
+    Missing,
+    Retry,
+    logger,
+)
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
-from bucketlog.errors import Corrupt, Diverged, JoinRefused
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, Unavailable
 from bucketlog.jobs.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.protocol import divergence, names
@@ -45,16 +54,33 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
     """On return the copy has every commit that was saved before the call."""
     if not ((home := (head := await checkout.head()).index.home) and home.is_backup):
         require_format(checkout.bucket, head)  # the releases that write to the store could not recover from the copy
-    copier = Copier(checkout, checkout.client, to, progress)
+    unread: list[Unavailable] = []
+    copier = Copier(checkout, checkout.client, to, progress, unread.append)
     head = await copier.back_up(reopens=False)
     at, oldest, deleted = head.position, head.index.snapshots[0].commit, await copier.prune(head)
+    if unread:
+        raise Unavailable(
+            f"The backup holds commit {at.commit}, but not all of the jobs' output. {unread[0].problem}",
+            advice="Try again. If the server has lost that object for good, delete it from the bucket.",
+        )
     return Backup(to.bucket.url, at.commit, at.lineage.hex(), oldest, *copier.sent, deleted)
 
 
 class Copier:
-    """Remembers which objects it has found sound at the target, so that each pass sends only what is new."""
+    """Remembers which objects it has found sound at the target, so that each pass sends only what is new.
 
-    def __init__(self, checkout: Checkout, source: BucketClient, to: BucketClient, progress: Progress | None) -> None:
+    Given `on_unread`, it goes on without the trail, or a job's output, that the server will not give.
+    """
+
+    def __init__(
+        self,
+        checkout: Checkout,
+        source: BucketClient,
+        to: BucketClient,
+        progress: Progress | None,
+        on_unread: Callable[[Unavailable], object] | None = None,
+    ) -> None:
+        self._on_unread = on_unread
         self._checkout = checkout
         self._store_id = checkout.store_id
         self._source = source
@@ -114,10 +140,19 @@ class Copier:
         await _many_at_once({ref: ref.size for ref in parts.values()}, self._copy_part)
         self._sound.update(ref.key for ref in snapshots)
         if index.history_round != self._trail_round:
-            with suppress(Missing, DamagedObject):  # without it, a checkout that was long away keeps its old copy
-                await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
+            await self._copy_trail()
             self._trail_round = index.history_round
         return head
+
+    async def _copy_trail(self) -> None:
+        """Without it, a checkout that was long away keeps its old copy."""
+        try:
+            with suppress(Missing, DamagedObject):
+                await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
+        except Unavailable as error:
+            if self._on_unread is None or isinstance(await self._source.get(names.TRAIL), Fetched):
+                raise
+            logger.warning("%s. The backup does without it. If the server has lost it, delete it.", error.problem)
 
     async def copy_outputs(self, prefixes: Iterable[str] = (names.OUTPUTS,)) -> None:
         self.outputs_commit = self._checkout.position.commit
@@ -125,7 +160,7 @@ class Copier:
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         self._sound.update(await sound_outputs(self._to, there))
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
-        for entry in await send_outputs(self._source, self._to, lacking, self._listed):
+        for entry in await send_outputs(self._source, self._to, lacking, self._listed, self._on_unread):
             self._sound.add(entry.key)
             self._count(entry.size)
         self._outputs.update(listed)

@@ -89,14 +89,16 @@ async def delete_shared_of_pruned(checkout: Checkout, prefix: str = OUTPUTS) -> 
 
 
 async def of_pruned_jobs(checkout: Checkout, object_keys: Iterable[str]) -> list[str]:
-    listed = [found for key in object_keys if (found := SHARED_OUTPUT.fullmatch(key))]
+    listed = list(filter(SHARED_OUTPUT.fullmatch, object_keys))
+    return await read_whole_ledger(checkout, lambda view: pruned_in(view, listed), None) if listed else []
 
-    def pruned(view: LocalView) -> list[str]:
-        keys_kept = (key.removeprefix(keys.JOB) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB)))
-        ids = {_hash(id): id.decode() for id in keys_kept}
-        return [found[0] for found in listed if _is_pruned(view, ids.get(found[1]), int(found[2]))]
 
-    return await read_whole_ledger(checkout, pruned, None) if listed else []
+def pruned_in(view: LocalView, object_keys: Iterable[str]) -> list[str]:
+    """Slow. Those that hold the output of jobs which had left the ledger by then."""
+    keys_kept = (key.removeprefix(keys.JOB) for key, _, _ in view.scan(keys.JOB, prefix_end(keys.JOB)))
+    ids = {_hash(id): id.decode() for id in keys_kept}
+    listed = filter(None, map(SHARED_OUTPUT.fullmatch, object_keys))
+    return [found[0] for found in listed if _is_pruned(view, ids.get(found[1]), int(found[2]))]
 
 
 async def keep_deleting_local(checkout: Checkout) -> None:

@@ -196,8 +196,8 @@ class Compactor:
         rounds = Rounds.of(self._shared.first_run(state.base, rounds.frames), rounds.attachments)
         change_count, expanded_bytes = rounds.change_count, rounds.expanded_bytes
         build = partial(run_of, table_set, rounds, state.base.digest, tables)
-        runs = table_set.seal([*tables.runs, *self._shared.run_of(table_set, state.base, rounds.frames, build)])
         base = rounds.frames[-1].position(state.position.store_id)
+        runs = table_set.seal([*tables.runs, *self._shared.run_of(table_set, state.base, rounds.frames, build)], base)
         forget_through = min(base.round, files.database.newest_forgettable(state.position.round))
         while (now := files.state()).table_sets == state.table_sets:
             left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
@@ -249,7 +249,7 @@ class Compactor:
             if [run.ref for run in runs[: len(old)]] != [run.ref for run in old]:
                 return
             table_set = files.new_table_set()
-            name = table_set.seal([*new, *runs[len(old) :]])
+            name = table_set.seal([*new, *runs[len(old) :]], state.base)
             while (now := files.state()).table_sets == state.table_sets:
                 if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
                     return

@@ -160,7 +160,7 @@ class StagedCopy:
         """
         database, boot_id, tables = self._files.database, self._local.env.boot_id(), self.view().tables
         recent = max(self._recent, list(inline), key=len)
-        names = self._part_set.seal(tables.parts), self._run_set.seal(tables.runs)
+        names = self._part_set.seal(tables.parts), self._run_set.seal(tables.runs, self.position)
         while True:
             held = self._readable_state(repair)
             state, later = CopyState(self.position, *names, self.position), Rounds()

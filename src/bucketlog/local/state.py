@@ -34,6 +34,7 @@ class CopyStatus(Struct, frozen=True):
     confirmed_wall: float = 0.0
     origins: Origins | None = None  # of the last head that was read
     is_diverged: bool = False  # by the bucket's last answer
+    history_round: int = 0  # where the store's history was last known to begin
 
     def age_s(self, env: Environment) -> float:
         """Of its confirmation: infinite if it has none, or one from the future."""
@@ -67,7 +68,8 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
 
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
-        return CopyStatus(self.position, self.etag, confirmed_at, self.confirmed_wall, self.origins, self.is_diverged)
+        rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest)
 
     def diverged(self, now: float, boot_id: str) -> "CopyState":
         mark = _DIVERGED_IN + boot_id

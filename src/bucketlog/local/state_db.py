@@ -13,6 +13,7 @@ from bucketlog.local.disk import damaged, disk_errors
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
+from bucketlog.local.table_set import sealed_positions
 from bucketlog.local.tail import Rounds
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, intact_envelopes, pack, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.frames import decode_frames
@@ -89,12 +90,15 @@ class StateDb:
         return self._file.contents()
 
     def furthest_position(self) -> Position | None:
-        """Slow. Each state has a checksum of its own, so even a damaged file shows how far the copy had come."""
+        """Slow. Each state has a checksum of its own, so even a damaged file shows how far the copy had come.
+
+        If none is left, the tables show how far they reach.
+        """
         contents = []
         for path in self.path, self._sqlite, self._sqlite.with_suffix(".db-wal"):
             with suppress(OSError):
                 contents.append(path.read_bytes())
-        return _furthest(contents)
+        return _furthest(contents) or max(sealed_positions(self._folder), key=lambda at: at.round, default=None)
 
     def restart(self, expected: CopyState | None, state: CopyState, added: Rounds, *, may_replace: bool) -> bool:
         """A `swap` that forgets every round. With `may_replace`, a file with no sound position is replaced whole.

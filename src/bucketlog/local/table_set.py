@@ -20,13 +20,15 @@ from bucketlog.local.disk import Descriptor, LacksFile, damaged, disk_errors, en
 from bucketlog.local.table import Table
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.position import Position
 
 SHELVES: Final = "shelves"
 _LIST: Final = "list"
 
 
-class _List(Struct, array_like=True):
+class _List(Struct, array_like=True, omit_defaults=True):
     refs: list[PartRef]
+    base: Position | None = None  # of a set of runs
 
 
 class TableSet:
@@ -68,10 +70,10 @@ class TableSet:
             taken.append(Table(self, table.ref))
         return taken
 
-    def seal(self, tables: Sequence[Table]) -> str:
+    def seal(self, tables: Sequence[Table], base: Position | None = None) -> str:
         """Hold just these tables, durably. Returns the name by which the state may then refer to them."""
         held = {table.path for table in self.take(tables)}
-        listing = _List([table.ref for table in tables])
+        listing = _List([table.ref for table in tables], base)
         data = wrap(Kind.LOCAL_STATE, bytes.fromhex(self.path.name), NO_LINEAGE, pack(listing))
         disk.require_room(self.env, self.path, len(data))
         with disk_errors(self.path):
@@ -102,11 +104,24 @@ def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
     if lock is None:
         raise damaged(f"{path} is missing", LacksFile)
     try:
-        refs = unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(name), data), _List).refs
+        refs = _decode_list(name, data).refs
     except Corrupt as error:
         raise damaged(f"{path}: {error}") from error
     table_set = TableSet(path.parent, env, lock)
     return [Table(table_set, ref) for ref in refs]
+
+
+def _decode_list(name: str, data: bytes) -> _List:
+    return unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(name), data), _List)
+
+
+def sealed_positions(folder: Path) -> list[Position]:
+    """Where the tables on disk stand, for when the state no longer says."""
+    lists = []
+    for path in entries(folder / SHELVES):
+        with suppress(OSError, Corrupt, ValueError):
+            lists.append(_decode_list(path.name, (path / _LIST).read_bytes()))
+    return [each.base for each in lists if each.base]
 
 
 def has_sealed_table_set(folder: Path) -> bool:

@@ -1,17 +1,18 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.history.outputs import END, check_end, read_output, unwrap_chunk
 from bucketlog.protocol import names
 from bucketlog.tasks import in_lanes
 
 _LISTING_LANES = 256  # writes are paused during a move's last pass
 _LANES = 64
+_MOST_UNREAD = 16  # more look like trouble at the server, and each takes a timeout
 
 
 async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OUTPUTS,)) -> dict[str, Listed]:
@@ -40,10 +41,17 @@ async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list
 
 
 async def send_outputs(
-    source: BucketClient, to: BucketClient, entries: Iterable[Listed], there: Mapping[str, Listed]
+    source: BucketClient,
+    to: BucketClient,
+    entries: Iterable[Listed],
+    there: Mapping[str, Listed],
+    on_unread: Callable[[Unavailable], object] | None = None,
 ) -> list[Listed]:
-    """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged."""
-    sent = []
+    """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged.
+
+    A server may never give one that has rotted. `on_unread` lets it go on after that.
+    """
+    sent, unread = [], []
 
     async def send(entry: Listed) -> None:
         try:
@@ -54,6 +62,13 @@ async def send_outputs(
             # It must not stand in the way of the records. What is left of it goes along, but never over a sound copy.
             logger.warning("A job's output cannot be mended by copying: %s", damage.problem)
             await to.swap(entry.key, damage.body, CREATE)
+            return
+        except Unavailable as error:
+            unread.append(entry)
+            if on_unread is None or len(unread) > _MOST_UNREAD:
+                raise
+            await source.listed(entry.key)  # which raises in an outage
+            on_unread(error)
             return
 
         def compare(stored: bytes) -> None:

@@ -6,12 +6,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry, logger
 from bucketlog.bucket.interface import CREATE, WHATEVER
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import (
     Checkout,
     Fence,
+    LocalView,
     extend_trail,
     has_remains,
     naming_writes,
@@ -33,6 +34,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
+from bucketlog.resets.erased import delete_before, holds_erased
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail, noted_in, noting
 from bucketlog.resets.outputs import list_outputs, send_outputs
@@ -45,6 +47,8 @@ from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 
+PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
+
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
@@ -55,9 +59,10 @@ async def recover(
     message: str,
     dry_run: bool,
     fences: Sequence[Fence],
-    to: BucketClient | None = None,
-    force: bool = False,
-    discard: bool = False,
+    to: BucketClient | None,
+    force: bool,
+    discard: bool,
+    pruned_outputs: PrunedOutputs,
 ) -> Recovery:
     """With `to`, the store goes on at that place. Its earlier ones are closed, unless `force` only reads them.
 
@@ -68,7 +73,7 @@ async def recover(
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
     async with aclosing(checkout.client.at(checkout.bucket.url)) as origin:
-        recovery = _Recovery(checkout, origin, to, discard)
+        recovery = _Recovery(checkout, origin, to, discard, pruned_outputs)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
 
@@ -76,7 +81,10 @@ async def recover(
 class _Recovery:
     """It first surveys, which brings the local copy as far as the bucket's remains lead, and writes nothing there."""
 
-    def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool) -> None:
+    def __init__(
+        self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool, pruned: PrunedOutputs
+    ) -> None:
+        self._pruned_outputs = pruned
         self._checkout = checkout
         self._client = checkout.client
         self._origin = origin
@@ -90,6 +98,8 @@ class _Recovery:
         self._held = checkout.position  # from before the next look at a place: other processes may advance the copy
         self._findings: list[str] = []
         self._was_old_format = not ((status := checkout.status()) and status.origins)
+        self._history_round = status.history_round if status else 0
+        self._is_erasing = False  # the copy that it replaces
 
     async def survey_here(self) -> Standing:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
@@ -150,6 +160,7 @@ class _Recovery:
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
         if target.copy_of and found.head:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
+            self._note_erasures(found.head)
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
             self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
@@ -197,8 +208,12 @@ class _Recovery:
             index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
-        if recent:  # so that checkouts a little behind can prove that they are
-            await extend_trail(client, held.store_id, stretch_of(recent))
+        try:
+            if recent:  # so that checkouts a little behind can prove that they are
+                await extend_trail(client, held.store_id, stretch_of(recent))
+        except Unavailable as error:
+            self._do_without(error)
+            recent = []
         await self._take_outputs()
         write, [frame] = WriteState(), new_head().frames
         write.id = id
@@ -219,6 +234,9 @@ class _Recovery:
                 with suppress(Error):  # any later command finishes it
                     await note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
+            if self._is_erasing and self._left_out.commit is None:
+                await delete_before(client, start.round)
+                report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
     @asynccontextmanager
@@ -264,6 +282,22 @@ class _Recovery:
             except Unavailable as error:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
+
+    def _note_erasures(self, copy: Head) -> None:
+        known = [index.history_round for index in self._salvage.indexes if index.history_round <= self._held.round]
+        if holds_erased(copy, max([self._history_round, *known]), self._held.time - self._history_s()):
+            self._is_erasing = self._left_out.commit is None
+            self._findings.append(
+                "The store may have erased values since that copy was made, so its objects are deleted."
+                if self._is_erasing
+                else "That copy may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
+            )
+
+    def _do_without(self, error: Unavailable) -> None:
+        """An object that holds no record. A server may never give one that has rotted."""
+        if not self._may_discard:
+            raise unread(error) from error
+        logger.warning("The recovery does without an object. %s.", error.problem)
 
     def _history_s(self) -> float:
         return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
@@ -353,11 +387,14 @@ class _Recovery:
 
     async def _take_outputs(self) -> None:
         client = self._client
-        there = set(await list_outputs(client)) if self._predecessors.places else set()
+        there = set(await list_outputs(client)) if self._is_elsewhere else set()
         for place in self._predecessors.places:
             async with aclosing(place.client()) as old:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
-                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}))
+                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, self._do_without))
+        if there and self._left_out.commit is None:  # a copy may have the output of jobs that were deleted since
+            find = partial(self._pruned_outputs, self._checkout.view(), sorted(there))
+            await client.delete(await client.env.offload(find))
 
     async def _require_unhealthy(self, head: Head) -> None:
         held = self._held

@@ -1,0 +1,26 @@
+"""A recovery onto a copy must not bring back what the store has erased since the copy was made."""
+
+import math
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.errors import Unavailable, Unfinished
+from bucketlog.protocol import names
+from bucketlog.protocol.head import Head
+
+
+def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
+    """Whether it may hold history that the store dropped before its time. The store's begins at `history_round`."""
+    later = (ref.position.time for ref in copy.index.snapshots if ref.position.round >= history_round)
+    return copy.index.history_round < history_round and next(later, math.inf) > kept_since
+
+
+async def delete_before(client: BucketClient, floor: int) -> None:
+    """For a recovery that has landed, and so refers to nothing that is named below its floor."""
+    try:
+        keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
+        await client.delete([key for key in keys if (round := names.round_of(key)) is not None and round < floor])
+    except Unavailable as error:
+        raise Unfinished(
+            f"The store is recovered, but {client.bucket.url} may still hold values that were erased. {error.problem}",
+            advice="Run `bucketlog gc --keep-history 0` there.",
+        ) from error

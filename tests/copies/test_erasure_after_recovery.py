@@ -1,0 +1,81 @@
+"""A recovery brings back nothing that the store has erased."""
+
+import pytest
+from maintenance.test_erasure import SECRET, holds_secret
+from places import BACKUP, recover_to, start_at
+from test_left_out import idle
+from upkeep_helpers import records
+
+from bucketlog import Unfinished
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def erase(db):
+    await db.delete("token")
+    await db.snapshot()
+    await db.gc(keep_history=0)
+
+
+async def backed_up(world):
+    [a] = await idle(world, "a")
+    await a.db.put("token", SECRET)
+    await a.db.put("kept", 1)
+    await a.db.snapshot()
+    await a.run(a.db.backup(BACKUP))
+    return a, world.bucket.place(BACKUP)
+
+
+def holding(place):
+    return [key for key, found in place.objects.items() if holds_secret(found.body)]
+
+
+@pytest.mark.parametrize("loss", ["head", "everything"])
+@virtual
+async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(loss):
+    with World() as world:
+        a, place = await backed_up(world)
+        await a.run(erase(a.db))
+        expected = await records(a.db)
+        world.bucket.delete("head") if loss == "head" else world.bucket.objects.clear()
+        assert holding(place)
+        assert (await recover_to(a, BACKUP)).replaced_head is None
+        assert not holding(place)
+        joined = (await start_at(world, "c", BACKUP)).db
+        assert await records(joined) == expected
+        await joined.verify(bucket=True)
+
+
+@virtual
+async def test_with_no_erasure_the_backups_objects_stay():
+    with World() as world:
+        a, place = await backed_up(world)
+        await a.db.delete("token")
+        before = set(place.keys("lineages/"))
+        world.bucket.objects.clear()
+        await recover_to(a, BACKUP)
+        assert before <= set(place.keys("lineages/"))
+
+
+@virtual
+async def test_a_backup_that_may_hold_the_last_copy_of_a_commit_is_not_deleted():
+    with World() as world:
+        a, place = await backed_up(world)
+        await a.db.delete("kept")
+        await a.run(erase(a.db))
+        world.bucket.objects.clear()
+        assert "gc --keep-history 0" in (await recover_to(a, BACKUP, discard=True)).finding
+        assert holding(place)
+        await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
+        assert not holding(place)
+
+
+@virtual
+async def test_a_recovery_that_cannot_delete_them_says_so():
+    with World() as world:
+        a, _ = await backed_up(world)
+        await a.run(erase(a.db))
+        world.bucket.objects.clear()
+        world.bucket.inject("internal", "DELETE", "lineages/")
+        with pytest.raises(Unfinished, match=r"is recovered.*gc --keep-history 0"):
+            await recover_to(a, BACKUP, timeout=3)
