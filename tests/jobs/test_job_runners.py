@@ -8,6 +8,7 @@ from job_world import start_runner, until
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Polling
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.loop import run
 
 
@@ -100,3 +101,19 @@ def test_a_roll_call_waits_for_a_fleet_that_polls_slowly(world, starts):
         assert max(runner.lag_s for runner in runners) > 5
 
     run(scenario())
+
+
+@virtual
+async def test_the_last_runner_notices_in_time_that_a_host_of_runners_is_dead(world, starts):
+    host = await world.start("host")
+    await host.db.jobs.submit("job", args={"seconds": 600})
+    for _ in range(60):
+        host.spawn(host.db.work(starts.definition(), ttl=5))
+    await asyncio.sleep(10)
+    await start_runner(world, "last", starts.definition(), ttl=5)
+    await asyncio.sleep(16)
+    assert len(starts) == 1
+    host.crash()
+    crashed_at = true_time()
+    await until(lambda: len(starts) == 2, 600)
+    assert true_time() - crashed_at < 5 + 5 + 2

@@ -75,23 +75,6 @@ async def test_a_job_can_be_submitted_after_shards_that_are_running(world, start
         await me.run(me.db.jobs.submit("report", after=shards))
 
 
-@open_bug("other-06")
-@virtual
-async def test_the_last_runner_notices_in_time_that_a_host_of_runners_is_dead(world, starts):
-    host = await world.start("host")
-    await host.db.jobs.submit("job", args={"seconds": 600})
-    for _ in range(60):
-        host.spawn(host.db.work(starts.definition(), ttl=5))
-    await asyncio.sleep(10)
-    await start_runner(world, "last", starts.definition(), ttl=5)
-    await asyncio.sleep(16)
-    assert len(starts) == 1
-    host.crash()
-    crashed_at = true_time()
-    await until(lambda: len(starts) == 2, 600)
-    expect(true_time() - crashed_at < 5 + 5 + 2, f"at a TTL of 5 s the takeover took {true_time() - crashed_at:.0f} s")
-
-
 @open_bug("job-09")
 @virtual
 async def test_a_job_that_is_retried_by_hand_waits_for_its_code_that_timed_out(world):

@@ -3,8 +3,12 @@
 Each sweeper draws a rank between 0 and 1, and the lowest ranks take the seats in one small object. The seated ranks
 also tell a sweeper about how many stand before it, and it checks the seats that much less often. So the next in
 line step in quickly, and the fleet's checks grow only with the logarithm of its size.
+
+Sweepers on one machine die together. So if all that are seated are on one, the best from elsewhere has a further seat.
 """
 
+import zlib
+from collections.abc import Sequence
 from typing import Final
 
 from msgspec import Struct
@@ -27,9 +31,10 @@ _LONGEST_CHECK_S: Final = 300.0
 _FIRST_CHECKS_S: Final = 1.0
 
 
-class _Seat(Struct, frozen=True, array_like=True):
+class _Seat(Struct, frozen=True, array_like=True, omit_defaults=True):
     rank: float
     refreshed_at: float  # by the bucket's clock
+    where: tuple[int, ...] = ()  # hashes of its machine, of its name there, and of its process
 
 
 class _Seats(Struct, array_like=True):
@@ -43,6 +48,8 @@ class SweeperElection:
         self._checkout = checkout
         self._env = checkout.env
         self._rank = checkout.env.random.random()
+        where = self._env.boot_id(), self._env.author(), str(self._env.process_id())
+        self._where = tuple(zlib.crc32(each.encode()) for each in where)
         self._place: float | None = None  # in line; None while seated or asking for a seat
         self._retry = Retry(checkout.env)
         self._last_read: tuple[list[_Seat], str] = [], CREATE
@@ -101,9 +108,9 @@ class SweeperElection:
         seats, etag = found
         now = checkout.client.time()
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
-        seats = sorted([*others, _Seat(self._rank, now)], key=lambda seat: seat.rank)[:SEATS]
-        if self._rank > seats[-1].rank:
-            self.is_seated, self._place = False, SEATS * self._rank / max(seats[-1].rank, 1e-9)
+        seats = _seated([*others, own := _Seat(self._rank, now, self._where)])
+        if own not in seats:
+            self.is_seated, self._place = False, SEATS * self._rank / max(seats[SEATS - 1].rank, 1e-9)
             return True
         self._place = None
         if not isinstance(await self._write(seats, etag), Stored):
@@ -116,3 +123,14 @@ class SweeperElection:
             return unpack(unwrap(Kind.CENSUS, self._checkout.store_id, body), _Seats).seats
         except Corrupt:
             return []
+
+
+def _seated(candidates: Sequence[_Seat]) -> list[_Seat]:
+    ranked = sorted(candidates, key=lambda seat: seat.rank)
+    seats = ranked[:SEATS]
+    for depth in range(1, len(seats[0].where) + 1):
+        if len(shared := {seat.where[:depth] for seat in seats}) > 1:
+            break
+        if outsider := next((seat for seat in ranked if seat.where[:depth] not in shared), None):
+            return [*seats, outsider]
+    return seats
