@@ -185,8 +185,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-06](bug-job-06-large-dependants.md) | a job with 1,600 large dependants ends three runners, and is lost | fixed |
 | [job-07](bug-job-07-old-place-cleared.md) | clearing the old place after a move gives a lease two holders | fixed |
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
-| [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | partly fixed |
-| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | open |
+| [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
+| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
@@ -244,9 +244,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-12](bug-hang-12-prefix-deletes-stall-others.md) | one caller's prefix deletes hold others up | fixed |
 | [hang-13](bug-hang-13-date-goes-back.md) | when the bucket's date goes back, puts end unknown for 30 s | fixed |
 | [hang-14](bug-hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
-| [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | partly fixed |
+| [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | fixed |
-| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | open |
+| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | fixed |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
@@ -263,9 +263,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
 | [other-03](bug-other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
-| [other-04](bug-other-04-after-running-shards.md) | after running shards | open |
+| [other-04](bug-other-04-after-running-shards.md) | after running shards | fixed |
 | [other-05](bug-other-05-limit-on-a-busy-job.md) | setting a limit on a busy job ends the runner | fixed |
-| [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | open |
+| [other-06](bug-other-06-takeover-after-a-host-dies.md) | takeover after a host dies | fixed |
 | [other-07](bug-other-07-conflict-before-the-timeout.md) | contended transactions got `Conflict` before their timeout | fixed |
 | [other-08](bug-other-08-rewind-ends-a-transaction.md) | a rewind ends a contended transaction at once | fixed |
 | [other-09](bug-other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |

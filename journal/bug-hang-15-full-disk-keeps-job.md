@@ -1,21 +1,20 @@
 # hang-15: on a full disk a job stays running, past its timeout and `job cancel`
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `jobs`, a model.
 
 Showed: A job filled its runner's disk and exited, and was still `running` after 60 s at a TTL of 5 s. In 0.2.0 this
 also takes a few large commits by others after the disk has filled.
 
-Cause: The completion needs the local copy, and was tried for ever. Renewals need no disk, so they went on.
+Cause: The completion needs the local copy, and was tried for ever. A cancel too was seen only in the local copy.
+Renewals need no disk, so they went on.
 
 Fix: After 30 s of `DiskError` the runner stops renewing the lease of a job that it is trying to end. It keeps trying,
-and saves the result if the disk recovers before anyone else has started the job.
+and saves the result if the disk recovers before anyone else has started the job. While its disk fails, it also reads
+the log from the bucket every 2 s, and stops the jobs that it finds cancelled (`jobs/cancel_watch.py`).
 
-Cost: Such a job can start again elsewhere, as after any runner that is out of touch. While its code still runs, that
-runner cannot see a cancel.
+Cost: A job that has ended on such a runner can start again elsewhere, as after any runner that is out of touch.
 
-Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` in `tests/jobs/test_job_failures.py`.
-
-Still open: A runner whose disk is full does not stop a job that is cancelled. In `tests/known_issues/`,
-`test_a_runner_whose_disk_is_full_stops_a_job_that_is_cancelled` is expected to fail.
+Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` and
+`test_a_runner_whose_disk_is_full_stops_only_the_job_that_is_cancelled`, in `tests/jobs/test_job_failures.py`.

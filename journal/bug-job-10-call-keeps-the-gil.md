@@ -1,6 +1,6 @@
 # job-10: a call that keeps the GIL costs its job the lease
 
-State: open
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -9,6 +9,12 @@ again.
 
 Cause: Renewals run on a thread of the same process (`leases/side_loop.py`), which needs the GIL.
 
-No fix has been made. Meanwhile: Define it as a `command` or `"module:name"`, or raise the TTL.
+Fix: A runner of callables starts a stand-in process, and a thread sends it a tick four times a second. While the ticks
+stop and the runner is neither dead nor paused, the stand-in changes the heartbeats of its jobs, so nobody takes them.
+That moves no deadline, so safety does not rest on it: the lease still lapses, and the job regains it as after an
+outage. A cancelled job is let go.
 
-Test: `test_a_call_that_keeps_the_gil_costs_no_lease`, in `tests/known_issues/`, expected to fail.
+Cost: One more Python process for each such runner. It needs Linux's `/proc`, and credentials that another process can
+find. A `db.lease` block outside a job is not covered, as the manual says.
+
+Test: `test_a_call_that_keeps_the_gil_costs_no_job` and the two after it, in `tests/cli/test_cli_blocked_runners.py`.

@@ -7,10 +7,11 @@ from job_world import end_as_old_runner, holds_left, start_runner, until
 
 from bucketlog import Conflict, InvalidInput
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import holds, keys, ledger
+from bucketlog.jobs import holds, keys, ledger, submit
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import run
 from bucketlog_lab.simulation.world import World
 
@@ -255,3 +256,38 @@ def test_an_attempt_that_fails_can_save_its_results(world):
         assert (await db.get("failures")).value == 6
 
     run(scenario())
+
+
+@virtual
+async def test_a_job_can_be_submitted_after_shards_that_are_running(world, starts):
+    world.bucket.profile = "s3"
+    me, shards = await world.start("me", timeout=10), [f"shard-{n}" for n in range(800)]
+    await me.db.commit(submit=[job(id, seconds=0.5 + n % 7 / 14) for n, id in enumerate(shards)])
+    for name in "ab":
+        await start_runner(world, name, starts.definition(), concurrency=16)
+    await until(lambda: len(starts) > 50)
+    await me.run(me.db.jobs.submit("job", "report", after=shards))
+    assert len(starts) < 200
+    assert (await me.db.jobs.wait("report", 120)).state == "done"
+    assert (len(starts), starts.ids[-1], holds_left(me.db)) == (801, "report", [])
+
+
+@pytest.mark.parametrize("has_older_runner", [False, True])
+@virtual
+async def test_a_submission_after_many_jobs_is_overtaken_by_their_ends(world, starts, has_older_runner):
+    me, shards = await world.start("me"), [f"shard-{n}" for n in range(30)]
+    checkout = checkout_of(me.db)
+    await start_runner(world, "runner", starts.definition(), concurrency=30)
+    if has_older_runner:
+        await asyncio.sleep(30)  # past the first pruning
+        skills = {keys.CAPABILITIES + b"0": b'{"jobs":{},"queues":[]}'}
+        await checkout.commit(Request(ledger.writes_of(skills)))
+    await me.db.commit(submit=[job(id, seconds=5) for id in shards])
+    planned = await submit.dated_addition(checkout, submit.prepare(checkout, [job("report", *shards)]), 0)
+    await asyncio.sleep(20)
+    if has_older_runner:  # which would never release it
+        with pytest.raises(Conflict):
+            await checkout.commit(planned)
+    else:
+        await checkout.commit(planned)
+        assert (await me.db.jobs.wait("report", 10)).state == "done"

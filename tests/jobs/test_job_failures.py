@@ -5,7 +5,7 @@ from contextlib import suppress
 from decimal import Decimal
 
 import pytest
-from job_world import outcomes, start_runner, until
+from job_world import Starts, outcomes, start_runner, until
 
 from bucketlog import Conflict, DiskError, JobDefinition
 from bucketlog.api.database import checkout_of
@@ -268,3 +268,80 @@ async def test_a_runner_that_must_end_saves_the_verdict_before_the_output(world,
     holder.control.stop() if how == "stopped" else holder.working.cancel()
     await asyncio.wait([holder.working])
     assert outcomes(await db.jobs.show("one")) == ["failed"]
+
+
+async def retry_beside_a_straggler(world, is_cancelled=False):
+    """Gives a database, the first attempt's runner, and the attempts' spans. The first one's code runs for 200 s."""
+    spans = []
+
+    async def stubborn(job):
+        spans.append(span := [true_time()])
+        while job.attempt == 1 and true_time() < span[0] + 200:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+        span.append(true_time())
+
+    db, jobs = await director(world), {"job": JobDefinition(function=stubborn, timeout=None if is_cancelled else 2)}
+    holder = await start_runner(world, "holder", jobs, ttl=10)
+    await db.jobs.submit("job", "x")
+    await until(lambda: spans)
+    await start_runner(world, "other", jobs | {"quick": Starts().run}, ttl=10)
+    if is_cancelled:
+        await db.jobs.cancel("x")
+    await asyncio.sleep(15)
+    assert outcomes(await db.jobs.show("x")) == ["cancelled" if is_cancelled else "timeout"]
+    await db.jobs.retry("x")
+    return db, holder, spans
+
+
+@pytest.mark.parametrize(("is_cancelled", "outage_s"), [(False, 0), (True, 0), (False, 60)])
+@virtual
+async def test_a_job_that_is_retried_by_hand_waits_for_its_code_that_runs_on(world, is_cancelled, outage_s):
+    db, _, spans = await retry_beside_a_straggler(world, is_cancelled)
+    await db.jobs.submit("quick", "behind")
+    assert (await db.jobs.wait("behind", 10)).state == "done"
+    fault = world.bucket.inject("outage")
+    await asyncio.sleep(outage_s)
+    world.bucket.heal(fault)
+    assert (await db.jobs.wait("x", 300)).state == "done"
+    assert spans[0][1] <= spans[1][0] < spans[0][1] + 10
+    assert await db.leases() == []
+
+
+@pytest.mark.parametrize("ending", ["crash", "drain", "break"])
+@virtual
+async def test_a_retried_job_waits_no_longer_once_that_code_is_given_up(world, ending):
+    db, holder, spans = await retry_beside_a_straggler(world)
+    [mark] = await db.leases()
+    if ending == "break":
+        await db.break_lease(mark.name)
+    else:
+        holder.crash() if ending == "crash" else holder.control.drain()
+    await until(lambda: len(spans) == 2, 5 if ending == "drain" else 20)
+    await asyncio.sleep(200)
+
+
+@pytest.mark.parametrize("later_s", [0, 100])
+@virtual
+async def test_a_runner_whose_disk_is_full_stops_only_the_job_that_is_cancelled(world, later_s):
+    running = set()
+
+    async def job(job):
+        running.add(job.id)
+        try:
+            await asyncio.sleep(3600)
+        finally:
+            running.remove(job.id)
+
+    db, runner = await director(world), await start_runner(world, "runner", {"job": job}, ttl=5, concurrency=2)
+    await db.commit(submit=[{"name": "job", "id": id} for id in "xy"])
+    await until(lambda: len(running) == 2)
+    await start_runner(world, "other", {"other": job}, ttl=5)
+    runner.machine.set_free_bytes(0)
+    await db.put("large", world.bucket.random.randbytes(100_000).hex())
+    await asyncio.sleep(later_s)
+    await db.jobs.cancel("x")
+    await until(lambda: running == {"y"}, 10)
+    await asyncio.sleep(60)
+    assert [outcomes(await db.jobs.show(id)) for id in "xy"] == [["lost"], ["running"]]
+    assert (await db.jobs.retry("x")).state == "pending"

@@ -1,14 +1,13 @@
 """Open bugs in when jobs start, and in what order."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
-from jobs.job_world import Starts, start_runner, until
+from jobs.job_world import Starts, start_runner
 from lease_stage import TTL, heartbeats, take
-from open_bugs import expect, expect_no, open_bug, within
+from open_bugs import expect, open_bug, within
 
-from bucketlog import JobDefinition, Unavailable
+from bucketlog import JobDefinition
 from bucketlog_lab.simulation import true_time, virtual
 
 HOUR_S, DAY_S = 3600, 86_400
@@ -58,64 +57,6 @@ async def test_a_bucket_whose_date_is_ahead_starts_no_job_early(world, starts):
     world.bucket.clock_error_s = DAY_S
     await start_runner(world, "runner", starts.definition())
     expect(not await within(60, lambda: starts), "the job ran 12 hours early")
-
-
-@open_bug("other-04", always_shows=False)
-@virtual
-async def test_a_job_can_be_submitted_after_shards_that_are_running(world, starts):
-    world.bucket.profile = "s3"
-    me, shards = await world.start("me", timeout=10), [f"shard-{n}" for n in range(800)]
-    await me.db.commit(
-        submit=[{"name": "job", "id": id, "args": {"seconds": 0.5 + n % 7 / 14}} for n, id in enumerate(shards)]
-    )
-    for name in "ab":
-        await start_runner(world, name, starts.definition(), concurrency=16)
-    await until(lambda: len(starts) > 50)
-    with expect_no(Unavailable):
-        await me.run(me.db.jobs.submit("report", after=shards))
-
-
-@open_bug("job-09")
-@virtual
-async def test_a_job_that_is_retried_by_hand_waits_for_its_code_that_timed_out(world):
-    running = []
-
-    async def like_a_thread(job):
-        running.append(job.attempt)
-        ends_at = true_time() + 100
-        while true_time() < ends_at:
-            with suppress(asyncio.CancelledError):
-                await asyncio.sleep(1)
-        running.remove(job.attempt)
-
-    me = await world.start("me")
-    for name in "ab":
-        await start_runner(world, name, {"job": JobDefinition(function=like_a_thread, timeout=2)})
-    await me.db.jobs.submit("job", id="x")
-    assert (await me.db.jobs.wait("x")).state == "failed"
-    await me.db.jobs.retry("x")
-    expect(not await within(30, lambda: len(running) > 1), "two attempts ran at once")
-
-
-@open_bug("hang-15")
-@virtual
-async def test_a_runner_whose_disk_is_full_stops_a_job_that_is_cancelled(world):
-    running = []
-
-    async def job(_):
-        running.append(True)
-        try:
-            await asyncio.sleep(HOUR_S)
-        finally:
-            running.clear()
-
-    me, runner = await world.start("me"), await start_runner(world, "runner", {"job": job}, ttl=5)
-    await me.db.jobs.submit("job", id="x")
-    await until(lambda: running)
-    runner.machine.set_free_bytes(0)
-    await me.db.put("large", world.bucket.random.randbytes(100_000).hex())
-    await me.db.jobs.cancel("x")
-    expect(await within(120, lambda: not running), "two minutes later its code still runs")
 
 
 @open_bug("job-36")

@@ -9,8 +9,9 @@ import asyncio
 import enum
 import itertools
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from contextlib import suppress
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import Any, Final, NamedTuple, TypeVar
 
@@ -21,6 +22,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
 from bucketlog.jobs import keys, ledger, output, submit
 from bucketlog.jobs.board import Board
+from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.custody import Custody, OwnJob, RunnerFenced
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.execution import Ending, Executor
@@ -31,7 +33,9 @@ from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, Wor
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.result_file import split_result
+from bucketlog.jobs.stand_in import NoTimeout, Timeout
 from bucketlog.jobs.states import Move
+from bucketlog.jobs.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease, Tenure
@@ -77,6 +81,7 @@ class RunnerParts(Struct, frozen=True):
     reporter: Reporter
     readiness: Readiness
     board: Board
+    cancellations: CancelWatch
     stopping: asyncio.Event = field(default_factory=asyncio.Event)  # follows `control`, on the loop
     brief_names: set[str] = set()  # whose last attempts here were brief
 
@@ -107,6 +112,7 @@ class LiveAttempt:
         self._stopped_as: Outcome | None = None
         self._is_output_due, self._is_output_shared = job.share_output, False
         self._is_too_late_to_upload = asyncio.Event()
+        self._marking: asyncio.Task[None] | None = None  # of its straggler
 
     @property
     def is_unleased(self) -> bool:
@@ -151,6 +157,8 @@ class LiveAttempt:
             self._interrupt("stopped")
         if self.phase in (Phase.CLAIMING, Phase.SAVING):
             return
+        if self._runner.cancellations.was_cancelled(self.id, self._seen_version):
+            self._interrupt("cancelled")
         with suppress(Corrupt):
             record = self._checkout.view().get(keys.job_key(self.id))
             if record and record[1] > self._seen_version:
@@ -158,10 +166,11 @@ class LiveAttempt:
                     self._interrupt("cancelled")
                 self._seen_version = record[1]
 
-    def abandon(self) -> None:
+    async def abandon(self) -> None:
         """A thread that is still running stays fenced, and is not waited for."""
         if self._ending.straggler:
             self._ending.straggler.cancel()
+        await stop(self._marking)
 
     def _end(self, _: object = None) -> None:
         self.phase = Phase.ENDED
@@ -178,7 +187,7 @@ class LiveAttempt:
 
     def _leave_slot(self) -> None:
         self._end_fences()
-        if straggler := self._ending.straggler:
+        if straggler := self._marking or self._ending.straggler:
             self.phase = Phase.STRAGGLING
             straggler.add_done_callback(self._end)
         else:
@@ -236,6 +245,8 @@ class LiveAttempt:
         uploads = []
         if self._definition.share_output:
             uploads.append(asyncio.create_task(self._transcript.keep_uploading(generation)))
+        if callable(self._definition.function):
+            runner.executor.stand_in.start()
         running = asyncio.create_task(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
@@ -280,7 +291,8 @@ class LiveAttempt:
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, env.now()
-            await _race(lease.lost(), running, timeout_s=left_s)
+            with self._timed_by_stand_in(left_s):
+                await _race(lease.lost(), running, timeout_s=left_s)
             left_s -= min(env.now(), lease.deadline.at) - began_at
             if running.done():
                 return
@@ -298,23 +310,36 @@ class LiveAttempt:
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
+    @contextmanager
+    def _timed_by_stand_in(self, left_s: float) -> Iterator[None]:
+        """A callable can block the loop that its timeout runs on."""
+        job, stand_in = self._definition, self._runner.executor.stand_in
+        generation = self._custody.claim.first_generation
+        if is_timed := callable(job.function) and left_s < math.inf:
+            stand_in.send(Timeout(self.id, generation, time.monotonic() + left_s, job.timeout or 0, job.retries))
+        try:
+            yield
+        finally:
+            if is_timed:
+                stand_in.send(NoTimeout(self.id))
+
     async def _outlast_straggler(self) -> None:
-        """Keep the job while code that could not be stopped runs on, if its end would let more such code start."""
-        straggler, custody = self._ending.straggler, self._custody
-        while straggler and not (straggler.done() or self._runner.control.is_stopping) and self._may_be_overlapped():
-            await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
-            if custody.lease.is_lost and not await _race(custody.regain(), straggler, until=self._runner.stopping):
+        """Keep the job while code that could not be stopped runs on, until a mark will do instead."""
+        straggler, custody, runner = self._ending.straggler, self._custody, self._runner
+        while straggler and not (straggler.done() or runner.control.is_stopping or self._stopped_as == "lost"):
+            mark = StragglerMark(self._checkout, self.id, runner.ttl_s)
+            if not self._may_be_overlapped() and await _race(mark.take(), until=runner.stopping):
+                self._marking = self._checkout.in_background(mark.keep_until(lambda: asyncio.wait([straggler])))
                 break
-        if straggler and straggler.done():
+            await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
+            if custody.lease.is_lost and not await _race(custody.regain(), straggler, until=runner.stopping):
+                break
+        if straggler and straggler.done() and not self._marking:
             self._ending.straggler = None
 
     def _may_be_overlapped(self) -> bool:
         with self._checkout.noting_damage():
-            view = self._checkout.view()
-            if (entry := ledger.load(view, self.id)) is None or self._stopped_as == "lost":
-                return False
-            has_retry = entry.stored.count("failed", "timeout") < self._definition.retries
-            return (has_retry and entry.stored.state == "pending") or bool(view.get(keys.permit_key(self.id)))
+            return may_be_overlapped(self._checkout.view(), self.id, self._definition.retries)
         return True
 
     def _tail(self) -> output.Tail:

@@ -21,6 +21,7 @@ from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
 from bucketlog.jobs.relay import Echo, Relay
 from bucketlog.jobs.result_file import ResultFile, split_result
+from bucketlog.jobs.stand_in import NoTimeout, StandIn
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.fences import entered_fences, fenced_by
@@ -67,11 +68,11 @@ class Ending(Struct):
 class Executor:
     """Runs the code of one runner's jobs."""
 
-    def __init__(self, checkout: Checkout, control: WorkControl, async_in_threads: bool) -> None:
+    def __init__(self, checkout: Checkout, control: WorkControl, stand_in: StandIn, async_in_threads: bool) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._control = control
-        self.echo = Echo()
+        self.echo, self.stand_in = Echo(), stand_in
         self._async_in_threads = async_in_threads
         self._bystander: subprocess.Popen[bytes] | None = None
 
@@ -112,6 +113,10 @@ class Executor:
             await self.echo.catch_up(stop)
 
     def close(self) -> None:
+        self.stand_in.close()
+        self._end_bystander()
+
+    def _end_bystander(self) -> None:
         if self._bystander:
             with self._bystander:
                 self._bystander.kill()
@@ -134,7 +139,7 @@ class Executor:
         from bucketlog.supervisor.watchdog.family import BYSTANDER_SCRIPT
 
         if self._bystander is None or self._bystander.poll() is not None:
-            self.close()
+            self._end_bystander()
             self._bystander = subprocess.Popen(
                 ["/bin/sh", "-c", BYSTANDER_SCRIPT],
                 stdin=subprocess.PIPE,
@@ -169,6 +174,8 @@ class Executor:
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
                 ending.note_raised(error)
+            finally:
+                self.stand_in.send(NoTimeout(job.id))  # another job may block the loop before this one's end is seen
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -193,8 +200,13 @@ class Executor:
             tenure.check()
 
     def _call_plainly(self, function: JobFunction, job: RunningJob) -> Any:
-        result = function(job)
-        return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
+        result = None
+        try:
+            result = function(job)
+            return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
+        finally:
+            if self._async_in_threads or not inspect.isawaitable(result):
+                self.stand_in.send(NoTimeout(job.id))
 
     async def _spawn(
         self,

@@ -40,6 +40,8 @@ class HoldBoard:
             job_key = keys.JOB + key[len(keys.TIES) : key.index(0)]
             if not _keep(self.ties, job_key, key, value):
                 self.ended.pop(job_key, None)
+            elif value and not key.endswith(b"\0"):  # the job may have ended while that submission was on its way
+                self._suspects[job_key] = None
         elif key.startswith(keys.LINES):
             _keep(self._lines, gate := key[len(keys.LINES) : key.index(0)].decode(), key, value)
             self._changed_gates[gate] = None

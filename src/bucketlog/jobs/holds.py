@@ -11,6 +11,7 @@ does not, a chore does.
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from functools import cached_property
 from heapq import merge
 from itertools import chain, islice
 from typing import Final
@@ -31,6 +32,7 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, State, prefix_end, show_key
 
 _MOST_FURTHER_CHANGES: Final = 6000  # in one commit; the chore does the rest
+_MOST_EXPECTED_DEPENDENCIES = 20  # with more, some change during every try
 MOST_FURTHER_BYTES: Final = 8 << 20  # of jobs' records, likewise
 
 
@@ -88,8 +90,13 @@ class HoldsEdit:
     def add(self, id: str, job: JobRecord, sequence: int) -> None:
         """A job that the ledger does not hold, after dependencies that it does."""
         self._expect[keys.job_key(id)] = 0
+        unread = [dependency for dependency in job.after if keys.job_key(dependency) not in self._expect]
         times = [other.submitted_at for dependency in job.after if (other := self.find(dependency))]
         self._move_on(id, replace(job, after_submitted_at=times), sequence)
+        if len(unread) > _MOST_EXPECTED_DEPENDENCIES and self._runners_check_new_ties:
+            for dependency in unread:  # if one ends first, the chore undoes its tie
+                if self._changes.get(keys.tie_key(dependency, id)):
+                    self._expect.pop(keys.job_key(dependency), None)
 
     def revive(self, id: str, job: JobRecord, due_at: float | None) -> None:
         """Make it pending. Raises `Conflict`, and changes nothing, if a dependency rules that out."""
@@ -226,6 +233,11 @@ class HoldsEdit:
         self._move_on(id, replace(job, ready_at=round(self._now, 3)), len(self._changes))
 
     # Dependencies
+
+    @cached_property
+    def _runners_check_new_ties(self) -> bool:
+        rows = self._view.scan(keys.CAPABILITIES, prefix_end(keys.CAPABILITIES))
+        return all(ledger.decode(value, ledger.Capabilities).checks_new_ties for _, value, _ in rows)
 
     def _dependencies(self, job: JobRecord) -> Iterator[tuple[str, JobRecord | None]]:
         """None for one that has been pruned. A job that is done stays so, and need not be expected to."""

@@ -239,11 +239,12 @@ def in_one_commit(requests: Iterable[Request | None], message: str) -> Request |
     return request if request.writes.keys else None
 
 
-class Capabilities(Struct, frozen=True, dict=True):
+class Capabilities(Struct, frozen=True, dict=True, omit_defaults=True):
     """What a runner can do. Runners that are alike share one record of it, and refer to it by a hash."""
 
     jobs: dict[str, str]  # each defined name, with its usual queue
     queues: list[str]
+    checks_new_ties: bool = False  # for a job that has ended already. Before 0.2.1, a runner did not
 
     def can_do(self, lane: Lane) -> bool:
         return lane[0] in self.jobs and self.queue_of(lane) in self.queues

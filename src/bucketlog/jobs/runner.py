@@ -26,6 +26,7 @@ from bucketlog.errors import (
 from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call, routes, steering
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
+from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.chores import Chores, JobChore
 from bucketlog.jobs.clock_check import check_clock
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition
@@ -35,6 +36,8 @@ from bucketlog.jobs.matching import ClaimTiming, Offer, is_lookout, may_stay_in_
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
+from bucketlog.jobs.stand_in import StandIn
+from bucketlog.jobs.stragglers import is_marked
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
@@ -82,8 +85,9 @@ async def work(
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     reporter = Reporter(checkout, on_event, not async_in_threads)
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
-    executor, board = Executor(checkout, control, async_in_threads), Board(readiness.capabilities, definitions)
-    parts = RunnerParts(checkout, name, definitions, require_ttl(ttl), control, executor, reporter, readiness, board)
+    ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
+    executor = Executor(checkout, control, StandIn(checkout, name, ttl_s), async_in_threads)
+    parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
@@ -100,6 +104,7 @@ async def work(
     runner = Runner(parts, concurrency, max_jobs or math.inf)
     sweeping = checkout.in_background(runner.keep_sweeping(on_expiry))
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
+    watching = checkout.in_background(cancels.run())
     running = checkout.in_background(runner.run(until_idle))
     try:
         await asyncio.wait([running])
@@ -107,7 +112,7 @@ async def work(
             raise Error(CLOSED)
         running.result()
     finally:
-        await stop(running, sweeping, deleting)
+        await stop(running, sweeping, deleting, watching)
         executor.close()
     await executor.echo.flush(control)
     return await reporter.finish()
@@ -140,6 +145,7 @@ class Runner:
         self._clock_checked_at = -math.inf
         self._matched = -1, -math.inf, dict[bytes, Offer]()  # at a round, and until when
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
+        self._marked: set[str] = set()  # waiting jobs whose last attempts' code runs on
         self._answered = self._checkout.position.commit  # roll calls up to here
 
     async def keep_sweeping(self, on_expiry: ExpiryHook) -> None:
@@ -172,8 +178,7 @@ class Runner:
         finally:
             self._control.listeners.remove(wake)
             await stop(*self._tasks.values())
-            for attempt in self._attempts:
-                attempt.abandon()
+            await asyncio.gather(*(attempt.abandon() for attempt in self._attempts))
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
 
@@ -356,6 +361,9 @@ class Runner:
         expect = [*leave, (keys.pause_key(queue), 0), (routes.route_key(name), route[1] if route else 0)]
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
+        if is_marked(self._checkout.view(), id):
+            self._marked.add(id)
+            raise Conflict(f"The code of an earlier attempt at the job {id!r} is still running.")
         self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay, expect))
         return attempt
 
@@ -381,7 +389,8 @@ class Runner:
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
         health, status = checkout.health, checkout.status()
-        self._board.passed_over = {attempt.id for attempt in self._attempts if attempt.is_unleased}
+        self._marked = {id for id in self._marked if is_marked(checkout.view(), id)}
+        self._board.passed_over = self._marked | {attempt.id for attempt in self._attempts if attempt.is_unleased}
         self._board.catch_up(checkout, now)
         self._follow_routes()
         while self._board.capabilities is not self._readiness.capabilities:

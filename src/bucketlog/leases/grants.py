@@ -20,6 +20,7 @@ MAX_NAME_BYTES: Final = 1024
 
 USER_LEASES: Final = "lock/"
 JOB_LEASES: Final = "job/"
+STRAGGLER_LEASES: Final = USER_LEASES + "code of job "  # locks, so that a person can wait for one or break it
 MAINTENANCE: Final = "upkeep"
 
 TOO_LATE: Final = "no renewal was confirmed in time"
@@ -62,7 +63,8 @@ class Grant(Terms, frozen=True, gc=False):
     @property
     def may_be_regained(self) -> bool:
         """Whether its holder sits out an outage, and then comes back for it."""
-        return self.name.startswith(JOB_LEASES) or (self.is_in_job and self.name.startswith(USER_LEASES))
+        is_a_jobs_lock = self.is_in_job and self.name.startswith(USER_LEASES)
+        return is_a_jobs_lock or self.name.startswith((JOB_LEASES, STRAGGLER_LEASES))
 
     def is_open(self, state: State) -> bool:
         return version_of(state, self.key) == self.generation
