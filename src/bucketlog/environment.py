@@ -305,7 +305,7 @@ def _cpu_quotas() -> Iterator[float]:
 
 def with_python_path(environ: Mapping[str, str]) -> dict[str, str]:
     """The variables for a child interpreter that is to import the same modules as this one."""
-    return {**environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
+    return {**environ, "PYTHONPATH": os.pathsep.join(it for it in sys.path if it and isinstance(it, str))}
 
 
 def read_some(stream: IO[bytes], most_bytes: int) -> bytes:

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 _LANES = 8
+SHORTAGES = OSError, RuntimeError, MemoryError  # of descriptors, threads and memory: a background loop outlasts them
 
 Progress = Callable[[int, int], None]  # bytes so far, and in all
 
@@ -70,7 +71,7 @@ class Children:
         self._loops: dict[object, asyncio.Task[None]] = {}
 
     def start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        self._tasks[task := asyncio.create_task(work)] = None
+        self._tasks[task := start_lazily(work)] = None
         task.add_done_callback(self._tasks.pop)
         return task
 
@@ -88,6 +89,12 @@ class Children:
     async def close(self) -> None:
         while self._tasks:  # one may start another as it ends
             await stop(*self._tasks)
+
+
+def start_lazily(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """None of it runs before this returns, even if the caller's loop has a task factory, which may be an eager one."""
+    loop = asyncio.get_running_loop()
+    return asyncio.Task(work, loop=loop) if loop.get_task_factory() else loop.create_task(work)
 
 
 def _wake(waiter: asyncio.Future[None]) -> None:

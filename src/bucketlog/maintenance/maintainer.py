@@ -20,7 +20,7 @@ from bucketlog.maintenance.merging import merge_segments
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
-from bucketlog.tasks import stop
+from bucketlog.tasks import SHORTAGES, stop
 from bucketlog.tuning import Tuning
 
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
@@ -52,9 +52,10 @@ class Maintainer:
             try:
                 if await self._step():
                     retry.reset()
-            except Error as error:
+            except (Error, *SHORTAGES) as error:
                 is_denied = self._checkout.client.was_denied  # as for a read-only checkout
-                (logger.debug if is_denied else logger.info)("upkeep will be tried again later: %s", error)
+                log = logger.info if isinstance(error, Error) else logger.warning
+                (logger.debug if is_denied else log)("upkeep will be tried again later: %s", error)
                 first_s = self._tuning.upkeep_stagger_s * (64 if is_denied else 1)
                 await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)
 

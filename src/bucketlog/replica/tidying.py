@@ -9,6 +9,7 @@ from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.replica.replica import Replica
+from bucketlog.tasks import SHORTAGES
 
 _LONGEST_WAIT_S = 8.0, 30.0
 _LOOK_AGAIN_S = 2.0, 5.0
@@ -57,6 +58,6 @@ async def keep_compact(
             await env.offload(partial(local.compact, quick=is_unfinished, aside_from=worth_a_worker()))
         except Corrupt as error:
             note_damage(error)
-        except (Error, OSError) as error:  # a thread or a module may have found no spare descriptor
+        except (Error, *SHORTAGES) as error:
             logger.warning("could not compact the local copy: %s", error)
             await asyncio.sleep(_RETRY_S)

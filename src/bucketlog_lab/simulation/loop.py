@@ -141,6 +141,9 @@ class VirtualLoop:
     def create_future(self) -> asyncio.Future[Any]:
         return asyncio.Future(loop=cast(asyncio.AbstractEventLoop, self))
 
+    def get_task_factory(self) -> None:
+        return None
+
     def create_task(
         self, coroutine: Coroutine[Any, Any, T], *, name: str | None = None, context: Context | None = None
     ) -> asyncio.Task[T]:
