@@ -382,3 +382,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [streams-06](bug-streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
 | [recover-20](bug-recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |
 | [known-01](bug-known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |
+| [apis-04](bug-apis-04-follower-stops-erasing.md) | a follower that was once short of a thread never erases again | fixed |
+| [apis-05](bug-apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
+| [apis-07](bug-apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |

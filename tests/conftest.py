@@ -21,7 +21,8 @@ PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy")
 # Tests whose paths start so make up `-m quick`, which should stay under a minute on two cores.
 QUICK = """promises/test_promise promises/test_write protocol/ checkout/ resets/ compatibility/ api/test_python_api
 replica/test_polling writer/test_write_guards local/test_local_state leases/test_lease_ jobs/test_job_ledger
-jobs/test_job_faults jobs/test_job_outages maintenance/test_collection transfer/test_import_commits"""
+jobs/test_job_faults jobs/test_job_outages maintenance/test_collection transfer/test_import_commits
+api/test_unusual"""
 
 
 def pytest_itemcollected(item):
