@@ -1,0 +1,113 @@
+"""Seeded chains in which recoveries follow one another, from any checkout, and some never finish.
+
+No key is written twice, so the records show which commits a store or a checkout has.
+"""
+
+import asyncio
+import os
+from contextlib import suppress
+
+import pytest
+from places import BACKUP, open_places
+from test_chained_disasters import Story
+from upkeep_helpers import ON_REQUEST, kept_records, records
+
+from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused
+from bucketlog.checkout import kept_copies
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+SEEDS = int(os.environ.get("DISASTER_SEEDS", 25))
+
+
+class Saga(Story):
+    def __init__(self, world, seed):
+        super().__init__(world, seed)
+        self.commits = {}  # by key
+        self.has_forked = False  # some saved write has been lost, so that two histories may meet
+
+    async def write(self, db):
+        for key in self.new_keys(self.rng.choice([1, 3, 12])):
+            self.commits[key] = (await db.put(key, 1)).commit
+
+    async def go_on(self):
+        steps = [self.write] * 4 + [self.load, self.rewind, self.collect, self.back_up, self.move, self.roll_back]
+        for step in self.rng.choices(steps, k=4):
+            await step(await self.member())
+            await asyncio.sleep(2)
+        self.at_home = set(await records((await self.join(self.url)).db))
+
+    async def give_up_on_a_recovery(self, node):
+        self.place.may_write = lambda _, key: key != names.HEAD
+        with pytest.raises(Error):
+            await self.recover(node, None, timeout=2)
+        self.place.may_write = None
+
+    async def recover_from_a_disaster(self):
+        """False if there was nothing to recover."""
+        rng, survived = self.rng, self.strike()
+        nodes = [node for node in self.nodes if node.db._checkout.bucket.url == self.url]
+        if not nodes:
+            return False
+        if rng.random() < 0.5:
+            await self.give_up_on_a_recovery(rng.choice(nodes))
+        node, target = rng.choice(nodes), rng.choice([None, None, BACKUP if self.url != BACKUP else None])
+        own = set(await kept_records(node))
+        survived = survived | own | (self.backed_up if target else set())
+        if is_killed := rng.random() < 0.3:
+            with suppress(Error):
+                await self.recover(node, target, killed_after_s=rng.uniform(0, 3))
+            assert len(open_places(self.world)) <= 1
+        try:
+            await self.recover(node, target)
+        except Conflict:
+            if not (is_killed and await self.is_just_recovered(target or self.url)):
+                return False
+        except Diverged:
+            assert self.was_rolled_back or self.has_forked or self.undone, "there was nothing to discard"
+            survived = own
+            await self.recover(node, target, discard=True)
+        if target:
+            self.url, self.earlier = target, None
+        assert open_places(self.world) == [self.url]
+        kept = set(await records((await self.join(self.url)).db))
+        assert survived - self.undone <= kept
+        self.has_forked |= bool(self.at_home - kept)
+        return True
+
+    async def is_just_recovered(self, url):
+        if open_places(self.world) != [url]:
+            return False
+        return [commit.kind async for commit in (await self.join(url)).db.log(limit=1)] == ["recover"]
+
+    async def back_up(self, db):
+        if self.url != BACKUP:
+            with suppress(JoinRefused):
+                await super().back_up(db)
+
+    async def require_no_silent_loss(self):
+        db = (await self.join(self.url)).db
+        kept = set(await records(db))
+        for node in self.nodes:
+            held = set(await kept_records(node))
+            with suppress(Error):
+                await node.db.sync()
+                assert held - self.undone <= kept or kept_copies(node.db._checkout.folder)
+        for key, commit in self.commits.items():
+            if key not in kept and not self.was_rolled_back:  # or its number may have been given twice
+                with pytest.raises(HistoryGone):
+                    await db.sync(to=commit)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+@virtual
+async def test_no_chain_of_recoveries_drops_a_commit_in_silence(seed):
+    with World(seed=seed, tuning=ON_REQUEST) as world:
+        saga = Saga(world, seed)
+        saga.nodes.append(await world.start("first", follow=False))
+        for _ in range(3):
+            await saga.go_on()
+            if not await saga.recover_from_a_disaster():
+                return
+        await saga.require_no_silent_loss()
