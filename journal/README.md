@@ -176,7 +176,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-28](bug-wrong-28-version-never-raised.md) | `pip install -U` keeps the old code | fixed |
 | [wrong-29](bug-wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
 | [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
-| [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | partly fixed |
+| [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
 | [job-01](bug-job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
 | [job-02](bug-job-02-patches-stop-the-store.md) | 300 small patches of one large record stop the store, and end runners | fixed |
 | [job-03](bug-job-03-result-raises.md) | a generator in a result ends the runner | fixed |
@@ -300,7 +300,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-05](bug-clients-05-rejected-cached-keys.md) | rejected keys in the cache were never replaced if their source was slow | fixed |
 | [clients-06](bug-clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
 | [clients-07](bug-clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
-| [clients-08](bug-clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | partly fixed |
+| [clients-08](bug-clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
 | [core-01](bug-core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
 | [core-02](bug-core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
@@ -323,7 +323,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
 | [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
-| [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | open |
+| [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | fixed |
 | [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | open |
 | [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
@@ -385,3 +385,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-04](bug-apis-04-follower-stops-erasing.md) | a follower that was once short of a thread never erases again | fixed |
 | [apis-05](bug-apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
 | [apis-07](bug-apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
+| [recover-21](bug-recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |

@@ -1,14 +1,18 @@
 # last-02: an open program puts lost commits back after `join --set-aside`
 
-State: open
+State: fixed
 
 Found by: a tester of the last fixes, a model.
 
-Showed: If `join --set-aside` follows a rollback within seconds, a program that is still open can put the lost commits
-into the new copy.
+Showed: If `join --set-aside` followed a rollback within seconds, a program that was still open put the lost commits
+into the new copy, which then exited 10 again: 4 of 4 runs on real processes.
 
-Cause: By reading: the machine's cache still has news from before the rollback, and the new copy takes it.
+Cause: The machine's cache still had news from before the rollback. News older than the copy's confirmation is ignored,
+but that program's own refusal had just cleared the confirmation.
 
-No fix has been made. Meanwhile: End such programs first.
+Fix: A copy with no confirmation takes no news.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: None known. A reply that is held up from before the rollback until after the join can still be applied.
+
+Test: `test_a_program_that_outlives_a_copy_set_aside_does_not_put_the_lost_commits_back`, in
+`tests/checkout/test_lost_writes.py`.

@@ -13,7 +13,8 @@ Fix: It raises `HistoryGone` if the number lies between a recovery's fork and it
 among the records, for the next. If the numbers show a recovery that is forgotten all the same, as one by 0.2.0 may be,
 a commit from before it raises `HistoryGone` too, saying that nothing can tell.
 
-Cost: One more GET, only in a store that has been recovered and is past that commit.
+Cost: One more GET, only in a store that has been recovered and is past that commit. If a recovered store is lost whole,
+and is recovered again from a checkout that never saw it, nothing shows which numbers the first recovery gave out.
 
 Test: `test_a_wait_for_a_commit_that_a_recovery_left_out_fails`, in `tests/checkout/test_own_writes.py`, and
 `test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails`, in `tests/copies/test_earlier_recoveries.py`.

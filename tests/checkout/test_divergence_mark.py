@@ -1,6 +1,7 @@
 """A copy is marked as diverged by its own store's answer about its own position, and cleared by a later answer."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
@@ -56,6 +57,22 @@ async def test_a_command_at_a_server_with_another_store_leaves_offline_reads_wor
         with pytest.raises(Diverged, match="belongs to store"):
             await (await node_at(a.machine, staging).open(follow=False)).sync()
         assert await read_in_an_outage(world) == 1
+
+
+@pytest.mark.parametrize("is_a_copy", [True, False])
+@virtual
+async def test_an_older_state_at_another_endpoint_stops_offline_reads_unless_it_is_a_copy(is_a_copy):
+    with World() as world:
+        a, other = await world.start("a", follow=False), world.bucket.place(world.bucket.url, "http://other")
+        other.objects = dict(world.bucket.objects)  # the store itself under another name, after a rollback
+        await asyncio.sleep(2)
+        for key in world.bucket.objects if is_a_copy else ():
+            other.write(key, world.bucket.read(key))
+        await a.db.put("k", 1)
+        with pytest.raises(Diverged):
+            await (await node_at(a.machine, other).open(follow=False)).sync()
+        with nullcontext() if is_a_copy else pytest.raises(Diverged):
+            assert await read_in_an_outage(world) == 1
 
 
 @pytest.mark.parametrize("later_writes", [0, 1, 3])

@@ -1,7 +1,10 @@
 """After a rollback, a checkout whose own disk has failed too does not go on as if nothing was lost."""
 
+import shutil
+
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, records
+from test_own_writes import put_as_the_disk_fills, with_old_value
+from upkeep_helpers import ON_REQUEST, fill, records, recover
 
 from bucketlog import Diverged
 from bucketlog_lab.simulation import virtual
@@ -40,3 +43,53 @@ async def test_a_wholly_damaged_state_does_not_cost_the_tables_that_hold_lost_wr
             assert all(path.exists() for path in tables)
         else:
             assert await records((await world.start("follower", follow=False)).db) == await records(a.db)
+
+
+async def lose_a_write(world, writer, fault, is_rolled_back):
+    earlier = dict(world.bucket.objects)
+    if fault == "full disk":
+        await put_as_the_disk_fills(world, writer)
+        writer.env.free_bytes = 1 << 40
+    else:
+        await writer.db.put("k", "new")
+    await writer.db.close()
+    if fault == "wiped state":
+        wipe_state(writer)
+    if is_rolled_back:
+        world.bucket.objects = earlier
+
+
+@pytest.mark.parametrize("history", ["kept", "collected", "recovered"])
+@pytest.mark.parametrize("fault", ["full disk", "wiped state"])
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@virtual
+async def test_a_write_that_both_the_disk_and_the_bucket_lost_is_not_read_past(is_rolled_back, fault, history):
+    with World(tuning=ON_REQUEST) as world:
+        writer, other = await with_old_value(world), await world.start("other", follow=False)
+        await lose_a_write(world, writer, fault, is_rolled_back)
+        if history == "recovered":
+            await other.db.sync()
+            world.bucket.delete("head")
+            await recover(other)
+        await go_on(other.db, history)
+        if is_rolled_back:
+            with pytest.raises(Diverged, match="lost a write that this checkout saved"):
+                await (await world.start("a", follow=False)).db.get("k")
+            shutil.rmtree(writer.machine.path / ".bucketlog/owed")
+        assert await records((await world.start("a", follow=False)).db) == await records(other.db)
+
+
+@virtual
+async def test_a_program_that_outlives_a_copy_set_aside_does_not_put_the_lost_commits_back():
+    with World() as world:
+        world.machine("a").with_cache()
+        a = await with_old_value(world)
+        earlier = dict(world.bucket.objects)
+        await a.db.put("k", "lost")
+        world.bucket.objects = earlier
+        await a.machine.new_node().join(set_aside=True)
+        for _ in range(2):
+            with pytest.raises(Diverged):
+                await a.db.sync()
+            await a.db._checkout._replica.take_news()  # as its poller does, and a read that allows any staleness
+        assert (await (await world.start("a", follow=False)).db.get("k")).value == "old"

@@ -10,21 +10,23 @@ from contextlib import suppress
 import pytest
 from places import BACKUP, open_places
 from test_chained_disasters import Story
-from upkeep_helpers import ON_REQUEST, kept_records, records
+from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
 
 from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused
 from bucketlog.checkout import kept_copies
 from bucketlog.protocol import names
+from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
-SEEDS = int(os.environ.get("DISASTER_SEEDS", 25))
+SEEDS = int(os.environ.get("DISASTER_SEEDS", 25))  # raise it for a wider search
 
 
 class Saga(Story):
     def __init__(self, world, seed):
         super().__init__(world, seed)
         self.commits = {}  # by key
+        self.last_commit = 0
         self.has_forked = False  # some saved write has been lost, so that two histories may meet
 
     async def write(self, db):
@@ -36,7 +38,8 @@ class Saga(Story):
         for step in self.rng.choices(steps, k=4):
             await step(await self.member())
             await asyncio.sleep(2)
-        self.at_home = set(await records((await self.join(self.url)).db))
+        db = (await self.join(self.url)).db
+        self.at_home, self.last_commit = set(await records(db)), db.position.commit
 
     async def give_up_on_a_recovery(self, node):
         self.place.may_write = lambda _, key: key != names.HEAD
@@ -47,6 +50,8 @@ class Saga(Story):
     async def recover_from_a_disaster(self):
         """False if there was nothing to recover."""
         rng, survived = self.rng, self.strike()
+        if not self.place.objects:  # nothing shows any more which numbers earlier recoveries gave out
+            self.commits = {key: commit for key, commit in self.commits.items() if commit < RECOVERY_GAP}
         nodes = [node for node in self.nodes if node.db._checkout.bucket.url == self.url]
         if not nodes:
             return False
@@ -71,9 +76,9 @@ class Saga(Story):
         if target:
             self.url, self.earlier = target, None
         assert open_places(self.world) == [self.url]
-        kept = set(await records((await self.join(self.url)).db))
-        assert survived - self.undone <= kept
-        self.has_forked |= bool(self.at_home - kept)
+        db = (await self.join(self.url)).db
+        assert survived - self.undone <= set(await records(db))
+        self.has_forked |= [commit.went_back_to async for commit in db.log(limit=1)] != [self.last_commit]
         return True
 
     async def is_just_recovered(self, url):
@@ -98,6 +103,28 @@ class Saga(Story):
             if key not in kept and not self.was_rolled_back:  # or its number may have been given twice
                 with pytest.raises(HistoryGone):
                     await db.sync(to=commit)
+
+
+@pytest.mark.parametrize("rewinds", [False, True])
+@virtual
+async def test_a_checkout_of_a_lost_recovery_does_not_take_the_next_one_for_a_rewind(rewinds):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await a.db.put("shared", 1)
+        await b.db.sync()
+        for node in a, b:
+            world.bucket.objects.clear()
+            await recover(node)
+            await fill(node.db, 12, prefix=node.name)
+            await asyncio.sleep(5)
+        if rewinds:
+            await b.db.rewind(b.db.position.commit - 1)
+        await b.db.snapshot()
+        held = await kept_records(a)
+        world.bucket.delete(names.HEAD)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover(a)
+        assert await kept_records(a) == held
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))

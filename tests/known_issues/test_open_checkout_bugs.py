@@ -4,13 +4,12 @@ import os
 import stat
 from contextlib import suppress
 
-from checkout.test_own_writes import put_as_the_disk_fills, with_old_value
 from lease_stage import take
 from open_bugs import expect, open_bug
 from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of
+from upkeep_helpers import bulk_import, head_of
 
-from bucketlog import DiskError, Diverged, Unavailable
+from bucketlog import DiskError, Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.bucket import Downlink
@@ -50,40 +49,6 @@ async def test_join_keeps_its_timeout_at_a_silent_bucket(world):
     with suppress(Unavailable):
         await b.run(b.join(timeout=6))
     expect(true_time() - began_at < 8, f"with a timeout of 6 s it took {true_time() - began_at:.1f} s")
-
-
-@open_bug("wrong-31")
-@virtual
-async def test_a_write_that_the_disk_and_the_bucket_lost_is_missed_after_a_collection_too(world):
-    world.tuning = ON_REQUEST
-    a, b = await with_old_value(world), await world.start("b", follow=False)
-    earlier = world.bucket.read("head")
-    await put_as_the_disk_fills(world, a)
-    world.bucket.write("head", earlier)
-    await fill(b.db, 60)
-    await b.db.snapshot()
-    await b.db.gc(keep_history=0)
-    a.env.free_bytes = 1 << 40
-    with suppress(Diverged):
-        await a.db.sync()
-        expect((await a.db.get("k")).value == "new", "the checkout reads the value from before its own saved write")
-
-
-@open_bug("clients-08")
-@virtual
-async def test_a_state_file_that_is_all_damaged_does_not_cost_writes_that_the_bucket_lost(world):
-    a, b = await with_old_value(world), await world.start("b", follow=False)
-    earlier = world.bucket.read("head")
-    await b.db.put("lost", 1)
-    await b.db.close()
-    world.bucket.write("head", earlier)
-    await fill(a.db, 60)
-    await a.db.snapshot()
-    await a.db.gc(keep_history=0)
-    (log := b.machine.path / ".bucketlog/state/log").write_bytes(bytes(log.stat().st_size))
-    with suppress(Diverged):
-        found = await (await world.start("b", follow=False)).db.get("lost")
-        expect(found.exists, "the repaired checkout calls its own saved record absent")
 
 
 @open_bug("hang-28")

@@ -78,6 +78,15 @@ def require_known_forks(held: Position, head: Head) -> None:
         raise diverged(f"it is at commit {held.commit}, and nothing shows that an earlier recovery kept its commits")
 
 
+def was_left_out(round: int, lineages: list[Lineage]) -> bool:
+    """Whether a recovery jumped over that round, or disputes it."""
+    forks = [lineage.fork.round for lineage in lineages if lineage.cause == "recover" and lineage.fork]
+    spans = [(fork + 1, fork + RECOVERY_GAP - 1) for fork in forks] + [
+        each.disputed_rounds for each in lineages if each.disputed_rounds
+    ]
+    return any(first <= round <= last for first, last in spans)
+
+
 def require_kept(commit: int, lineages: list[Lineage]) -> None:
     """For a number that the log has passed. A recovery jumps over those that it lost."""
     for lineage in lineages:

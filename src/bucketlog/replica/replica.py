@@ -1,7 +1,6 @@
 """Keeps a local copy in step with `head`. The copy changes only here, by applying the log."""
 
 import asyncio
-import math
 from collections.abc import Mapping
 from contextlib import suppress
 
@@ -20,10 +19,11 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.head_read import Finding, HeadRead, OtherStore, Step
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.proposals import TAG_BYTES
+from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
-from bucketlog.replica.residence import Residence, find_moved
+from bucketlog.replica.residence import Residence, find_moved, original_of, recall_whereabouts
 from bucketlog.replica.rounds import list_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.replica.state import Known
@@ -96,7 +96,7 @@ class Replica:
             with suppress(Corrupt, DiskError):
                 self._local.unconfirm()
                 if not isinstance(error, OtherStore):
-                    self._mark_diverged(error)
+                    await self._mark_diverged(error)
                 if (held := self._local.status()) and held.position.round < self._local.owed.highest().round:
                     raise divergence.lost_write() from error  # an export, the usual advice, would be refused
             raise
@@ -111,9 +111,9 @@ class Replica:
             return
         self.lacks_news = True
         with suppress(Error, OSError):
-            if (held := self._status()) is None or held.is_diverged:
+            if (held := self._status()) is None or held.confirmed_at is None:  # as after any sign of a rollback
                 return
-            is_outdated = news.heard_at < (held.confirmed_at or -math.inf)  # if it is ahead, the bucket went back
+            is_outdated = news.heard_at < held.confirmed_at  # if it is ahead, the bucket went back
             if is_outdated or held.position.round > news.header.position.round:
                 self.lacks_news = False
                 return
@@ -157,14 +157,23 @@ class Replica:
         if self._bulletin:
             self._bulletin.leave()
 
-    def _mark_diverged(self, error: Diverged) -> None:
+    async def _mark_diverged(self, error: Diverged) -> None:
         """The mark stops everyone's offline reads, so only the copy's own place, judging that copy, may set it."""
         if self._has_outlived_its_copy():
             problem = "The bucket has lost commits that this process saw, and its checkout has gone on without them"
             raise Diverged(problem, advice="Open it again.") from error
         membership = read_membership(self._local.folder)
-        if membership is None or membership.url == self._client.bucket.url:  # a join may be trying another place
+        is_own_url = membership is None or membership.url == self._client.bucket.url  # a join may be trying another
+        if is_own_url and not await self._is_at_a_copy():
             self._local.distrust()
+
+    async def _is_at_a_copy(self) -> bool:
+        """The settings may lead to another server, which has a copy of the store at the same URL."""
+        bucket, known = self._client.bucket, recall_whereabouts(self._local.folder)
+        if known and known.endpoint != bucket.endpoint:
+            with suppress(Unavailable):
+                return bool(await original_of(self._client, known.home_for(bucket)))
+        return False
 
     def _has_outlived_its_copy(self) -> bool:
         """Whether it remembers rounds that the folder knows nothing of, as after `join --set-aside`."""
@@ -235,7 +244,7 @@ class Replica:
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
         try:
-            if held and held.position.round < (owed := self._local.owed.highest()).round and owed.chain:
+            if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
                 await self._require_owed(found, owed)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
@@ -251,10 +260,20 @@ class Replica:
 
     async def _require_owed(self, found: Finding, owed: Owed) -> None:
         """A bucket that was rolled back may have given the round's number to another."""
-        frames = [frame for frame in found.frames if frame.round == owed.round]
-        if found.head and not frames:
-            with suppress(HistoryGone):
-                frames = await list_rounds(self.objects, found.head, owed.round - 1, owed.round)
+        from bucketlog.replica.trail import trail_has
+
+        head, frames = found.head, [frame for frame in found.frames if frame.round == owed.round]
+        if head and divergence.was_left_out(owed.round, head.index.lineages):
+            raise divergence.lost_write()
+        if head and owed.chain and not frames:
+            try:
+                frames = await list_rounds(self.objects, head, owed.round - 1, owed.round)
+            except HistoryGone:
+                if (
+                    await trail_has(self._client, head, owed.round, bytes.fromhex(owed.chain[: 2 * MARK_BYTES]))
+                    is False
+                ):
+                    raise divergence.lost_write() from None
         if frames and owed.is_contradicted_by(frames[0].chain):
             raise divergence.lost_write()
 

@@ -53,7 +53,11 @@ class _Trail(Struct, array_like=True):
 
 async def is_on_trail(client: BucketClient, head: Head, held: Position) -> bool | None:
     """Whether the log passed through `held`; None if the trail does not say."""
-    return _has(_proven(await _read(client, head.position.store_id), head), held.round, held.chain)
+    return await trail_has(client, head, held.round, held.chain)
+
+
+async def trail_has(client: BucketClient, head: Head, round: int, chain: bytes) -> bool | None:
+    return _has(_proven(await _read(client, head.position.store_id), head), round, chain)
 
 
 async def read_receipts(client: BucketClient, head: Head) -> dict[int, Receipt]:

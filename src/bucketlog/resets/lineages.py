@@ -1,28 +1,10 @@
 """What a recovery's index says of the past, so that checkouts which are only behind catch up, and no others."""
 
-from typing import Final
-
-from msgspec import json
-
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.protocol.records import SYSTEM, State, Writes
 from bucketlog.resets.ancestry import of_unknown_origin
 from bucketlog.resets.salvage import Salvage
-
-_KEY: Final = SYSTEM + b"lineages"
-
-
-def noting(lineages: list[Lineage]) -> Writes:
-    """A copy among the records, since the index is lost with `head`."""
-    return Writes([_KEY], [json.encode(lineages)])
-
-
-def noted_in(state: State) -> list[Lineage]:
-    """As the last recovery that these records came through knew them, with its own last."""
-    entry = state.get(_KEY)
-    return json.decode(entry[0], type=list[Lineage]) if entry else []
 
 
 def best_index(indexes: list[Index], held: Position) -> Index | None:

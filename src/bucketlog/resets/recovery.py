@@ -36,7 +36,8 @@ from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.erased import delete_before, holds_erased
 from bucketlog.resets.left_out import LeftOut
-from bucketlog.resets.lineages import ancestors, best_index, beyond_trail, noted_in, noting
+from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
+from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread

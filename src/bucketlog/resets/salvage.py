@@ -20,6 +20,7 @@ from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
+from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.tasks import in_lanes
 
@@ -263,9 +264,12 @@ class Salvage:
         if self.ancestry.is_contradicted or self.ancestry.is_later(held, at):
             return False
         is_past_a_recovery = at.round >= held.round + RECOVERY_GAP
-        if at.lineage != held.lineage and not is_past_a_recovery:  # a rewind, after which the records show nothing
+        may_be_a_rewind = at.lineage != held.lineage and not is_past_a_recovery  # after which the records show nothing
+        if may_be_a_rewind and at.round < RECOVERY_GAP:
             return True
         theirs = await checkout.view_at(head, head.index.snapshots[-1], at.round)
+        if may_be_a_rewind:  # or a second recovery from the same past, whose numbers are close to the first's
+            return noted_in(theirs) == noted_in(ours)
         verdict = await in_thread(checkout, partial(descends, theirs, ours))
         return not is_past_a_recovery if verdict is None else verdict
 
