@@ -386,3 +386,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-05](bug-apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
 | [apis-07](bug-apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
 | [recover-21](bug-recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
+| [admin-07](bug-admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
+| [apis-10](bug-apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | fixed |

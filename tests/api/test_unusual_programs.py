@@ -60,3 +60,18 @@ async def test_compaction_and_upkeep_go_on_after_a_spell_in_which_no_slow_work_c
         await until(lambda: not checkout_of(follower.db)._local.needs_compacting())
         await until(lambda: head_of(world).index.snapshots[-1].commit > last - 60)
         assert not follower.db._unasked_upkeep.done()
+
+
+class MultiDict(dict):
+    def items(self):
+        return [*super().items(), ("k00007", "new")]
+
+
+@virtual
+async def test_a_very_large_commit_keeps_the_last_value_of_a_key_that_its_mapping_repeats():
+    with World() as world:
+        db = (await world.start("a", follow=False)).db
+        await db.commit(put=MultiDict((f"k{n:05}", "old") for n in range(50_000)))
+        assert [(await db.get("k00007")).value, *[it.value async for it in db.scan("k00007")]] == ["new", "new"]
+        await db.put("k00007", "later")
+        assert not (await db.verify(bucket=True)).repaired

@@ -24,6 +24,7 @@ from bucketlog.jobs import keys, output
 from bucketlog.leases import expiry
 from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
+from bucketlog.maintenance.collection import garbage_test
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes
@@ -89,6 +90,16 @@ async def _shed_handover(old: BucketClient, opened_at: int) -> None:
         logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
 
 
+async def _drop_collected(new: BucketClient, last: Head) -> None:
+    """What the old place let go after it had been copied may hold erased values. The backup needed it until now."""
+    try:
+        with suppress(Missing):  # the new place has had a collection of its own
+            is_garbage = await garbage_test(new, last, last.index.history_s)
+            await new.delete([entry.key for entry in await new.listing(names.LINEAGES) if is_garbage(entry.key)])
+    except Unavailable as error:
+        logger.warning("Run `bucketlog gc`, or %s may keep what was erased during the move: %s", new.bucket.url, error)
+
+
 def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
     return [key.removeprefix(keys.JOB).decode() for key, _, version in rows if version > commit]
@@ -151,10 +162,11 @@ class _Mover:
 
     async def _finish(self, fences: Sequence[Fence]) -> Position:
         """Gives a position at which the store has been live at the new place."""
-        to, home = self._to, None
+        to, home, pruned_to = self._to, None, None
         try:
             if not (handover := await self._handover()):
-                await self._copier.prune(await self._copier.back_up(reopens=True))
+                await self._copier.prune(first := await self._copier.back_up(reopens=True))
+                pruned_to = first.index.floor
                 posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
                 await to.delete(posts)  # that another tool copied
                 home, handover = await new_home(to), await self._close(fences)
@@ -163,6 +175,8 @@ class _Mover:
         last = HeadBytes(handover.head).whole()
         with suppress(_Open):
             await self._open(last, handover, home or await self._resume(last))
+        if pruned_to != last.index.floor:
+            await _drop_collected(to, last)
         return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
 
     async def _handover(self) -> Handover | None:

@@ -117,6 +117,9 @@ def build_request(
         writes.values.append(encoded_value := encode_value(value, key))
         if (size := size + len(encoded_key) + len(encoded_value)) > MAX_COMMIT_BYTES:
             break
+    if len(set(writes.keys)) < len(writes.keys):  # as from a multi-dict
+        last = dict(zip(writes.keys, writes.values, strict=True))
+        writes = Writes(list(last), list(last.values()))
     writes.keys += deleted
     writes.values += [None] * len(deleted)
     adds, patches = _amounts(add), [(encode_key(key), encode_patch(key, fields)) for key, fields in patch.items()]
