@@ -1,13 +1,14 @@
 """The clocks, randomness and threads that the product uses, and what is particular to an operating system."""
 
 import asyncio
+import itertools
+import logging
 import math
 import os
 import random
 import resource
 import select
 import sys
-import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -18,12 +19,14 @@ from typing import IO, NamedTuple, TypeVar
 from bucketlog.errors import InvalidInput
 from bucketlog.job_clock import current_clock
 from bucketlog.short_turns import short_turns
-from bucketlog.threads import OFFLOADED
+from bucketlog.threads import OFFLOADED, NoThread, start_daemon
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
 
 T = TypeVar("T")
 
+_THREAD_RETRY_S = 0.05
+_QUIET_THREAD_TRIES = 100
 _MAX_AUTHOR_BYTES = 512  # every commit carries it to every checkout
 
 if sys.platform == "linux":
@@ -159,12 +162,20 @@ class Environment:
         return disk.f_bavail * disk.f_frsize
 
     async def offload(self, work: Callable[[], T]) -> T:
-        """Run slow local work without holding up polls and writes."""
+        """Run slow local work without holding up polls and writes. It waits for a thread if none is to be had."""
+        for tries in itertools.count():
+            try:
+                working = OFFLOADED.submit(work)
+                break
+            except NoThread as error:
+                if tries == _QUIET_THREAD_TRIES:
+                    logging.getLogger("bucketlog").warning("waiting for a thread (%s); check `ulimit -u`", error)
+                await asyncio.sleep(_THREAD_RETRY_S)
         with short_turns():
-            return await asyncio.wrap_future(OFFLOADED.submit(work))
+            return await asyncio.wrap_future(working)
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
-        threading.Thread(target=work, name=name, daemon=True).start()
+        start_daemon(name, work)
 
 
 class Timer:

@@ -22,6 +22,19 @@ class MayStall(partial[T]):
     """Work on a user's stream, which gets a thread of its own."""
 
 
+class NoThread(RuntimeError):
+    """The system has none to give just now, so none of the work has run."""
+
+
+def start_daemon(name: str, work: Callable[[], object]) -> None:
+    try:
+        threading.Thread(target=work, name=name, daemon=True).start()
+    except RuntimeError as error:
+        if "shutdown" in str(error):  # of the interpreter, which will start no more. Before 3.13 only its text tells
+            raise
+        raise NoThread(str(error)) from error
+
+
 class _Threads:
     """Each ends when there is no more work."""
 
@@ -54,7 +67,7 @@ class _Threads:
         wait(list(self._unfinished))
 
     def _start(self, work: Callable[[], None]) -> None:
-        threading.Thread(target=work, name="bucketlog work", daemon=True).start()
+        start_daemon("bucketlog work", work)
 
     def _serve(self) -> None:
         while True:

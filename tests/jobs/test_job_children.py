@@ -1,11 +1,13 @@
 """Commands, named functions and threads, through the blocking API and the test store."""
 
+import errno
 import json
 import os
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from waiting import until
@@ -73,6 +75,43 @@ def test_a_command_ends_with_its_output_although_no_thread_can_be_started_for_th
     monkeypatch.setattr(threading.Thread, "start", start)
     job = run_script(db, "seq 50000")
     assert job.state == "done" and job.attempts[0].output.endswith("\n50000\n")
+
+
+def refuse_threads(monkeypatch, name, is_short):
+    def start(thread, start=threading.Thread.start):
+        if thread.name == name and is_short():
+            raise RuntimeError("can't start new thread")
+        start(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start)
+
+
+def test_a_runner_that_has_no_thread_for_a_callable_leaves_the_job_to_others(db, monkeypatch):
+    refuse_threads(monkeypatch, "bucketlog job", lambda: True)
+    db.jobs.submit("job", "one")
+    assert "thread" in db.work({"job": lambda job: None}, until_idle=True).cannot_start["job"]
+    assert (db.jobs.show("one").state, db.jobs.show("one").attempts) == ("pending", [])
+
+
+@pytest.mark.parametrize("lacking", ["threads", "descriptors"])
+def test_a_result_is_kept_through_a_shortage(db, tmp_path, monkeypatch, lacking):
+    refusals = iter([True] * 5)
+
+    def is_short():
+        return (tmp_path / "ended").exists() and next(refusals, False)
+
+    def open_unless_short(path, *options, open=Path.open, **more):
+        if path.name == "result.json" and is_short():
+            raise OSError(errno.EMFILE, "Too many open files")
+        return open(path, *options, **more)
+
+    if lacking == "threads":
+        refuse_threads(monkeypatch, "bucketlog work", is_short)
+    else:
+        monkeypatch.setattr(Path, "open", open_unless_short)
+    job = run_script(db, """printf '{"put": {"k": "%020000d"}}' 1 > "$BUCKETLOG_RESULT"; touch ended""")
+    assert [attempt.outcome for attempt in job.attempts] == ["done"]
+    assert len(db.get("k").value) == 20_000 and not is_short()
 
 
 def test_a_missing_program_leaves_the_job_to_others(db):

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextvars
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 from job_world import outcomes, start_runner, until
 
-from bucketlog import JobDefinition, LeaseLost
+from bucketlog import JobDefinition, LeaseHeld, LeaseLost
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -204,3 +204,33 @@ async def test_no_wait_of_a_job_counts_an_outage(world, awaited, ttl, outage_s, 
         await asyncio.sleep(1)
         await rival.jobs.cancel("other")
     assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
+
+
+@pytest.mark.parametrize("is_holder_dead", [False, True])
+@virtual
+async def test_a_caller_that_begins_after_an_outage_leaves_a_block_its_lease(world, is_holder_dead):
+    turns = []
+
+    async def job(_):
+        async with holder.db.lease("deploy") as lease:
+            turns.append("job")
+            await asyncio.sleep(120)
+            lease.check()
+
+    async def try_once():
+        with suppress(LeaseHeld):
+            async with db.lease("deploy", wait=0):
+                turns.append("rival")
+
+    db, holder = await run_one(world, job)
+    await until(lambda: turns)
+    await asyncio.sleep(15)
+    await try_once()  # which leaves a note of the heartbeat in the checkout
+    if is_holder_dead:
+        holder.crash()
+    slow_return = asyncio.create_task(outage(world, 48, client="holder"))
+    await outage(world, 45)
+    await try_once()
+    await slow_return
+    assert turns == ["job", "rival"][: 1 + is_holder_dead]
+    assert is_holder_dead or outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]

@@ -146,10 +146,14 @@ def read_config(path: Path) -> dict[str, JobDefinition]:
 
 def read_text(path: Path, max_bytes: int) -> str:
     try:
-        with path.open("rb") as file:
-            data = file.read(max_bytes + 1)
+        return read_utf8(path, max_bytes)
     except OSError as error:
         raise InvalidInput(f"Could not read {path}: {error.strerror}.") from None
+
+
+def read_utf8(path: Path, max_bytes: int) -> str:
+    with path.open("rb") as file:
+        data = file.read(max_bytes + 1)
     if len(data) > max_bytes:
         raise InvalidInput(f"{path} is over the limit of {max_bytes >> 20} MiB.")
     try:

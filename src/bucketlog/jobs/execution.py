@@ -103,7 +103,7 @@ class Executor:
             ending.exit_status = exit.status
             if exit.was_told_to_end:
                 return
-            await _take_result(result_file, ending)
+            await _take_result(result_file, ending, stop)
             ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
             if definition.function and unstarted.exists() and not ending.was_signalled:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
@@ -155,9 +155,10 @@ class Executor:
     ) -> None:
         """A thread cannot be frozen. While the tenure is suspended it runs on, and its writes wait."""
         is_in_thread = False
+        unstarted: CannotStart | None = None
 
         async def call() -> None:
-            nonlocal is_in_thread
+            nonlocal is_in_thread, unstarted
             if not await tenure.goes_on_after(0):
                 return
             try:
@@ -165,8 +166,13 @@ class Executor:
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
                     else:
+                        try:
+                            working = in_thread(lambda: self._call_plainly(function, job))
+                        except RuntimeError as error:
+                            unstarted = CannotStart(f"It needs a thread: {error}.")
+                            return
                         is_in_thread = True
-                        result = await in_thread(lambda: self._call_plainly(function, job))
+                        result = await working
                         is_in_thread = False
                         if tenure.has_ended:
                             return
@@ -185,7 +191,7 @@ class Executor:
         interruptions = [asyncio.create_task(work) for work in (stop.wait(), until_ended())]
         try:
             await asyncio.wait([calling, *interruptions], return_when=asyncio.FIRST_COMPLETED)
-            ending.is_own = calling.done() and not tenure.has_ended
+            ending.is_own = calling.done() and not (tenure.has_ended or unstarted)
         finally:
             if not calling.done() and tenure.is_suspended:  # a frozen task wakes only to this
                 tenure.end("its job was stopped")
@@ -196,6 +202,8 @@ class Executor:
                 await asyncio.wait([calling], timeout=_CANCEL_GRACE_S)
             if calling.done():
                 ending.straggler = None
+        if unstarted:
+            raise unstarted
         if tenure.has_ended:
             tenure.check()
 
@@ -253,10 +261,10 @@ class Executor:
             await relay.finish()
 
 
-async def _take_result(result_file: ResultFile, ending: Ending) -> None:
+async def _take_result(result_file: ResultFile, ending: Ending, stop: asyncio.Event) -> None:
     ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
     try:
-        result = await result_file.read()
+        result = await result_file.read(stop)
         if not ending.exit_status or split_result(result)[1] is not None:
             ending.result, ending.succeeded = result, not ending.exit_status
     except InvalidInput as error:

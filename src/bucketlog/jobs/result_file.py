@@ -1,5 +1,7 @@
 """Where a job's process leaves its result. That is in the checkout, since temporary folders get cleaned."""
 
+import asyncio
+import errno
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -7,12 +9,14 @@ from typing import Any, Final
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs.definitions import read_text
+from bucketlog.jobs.definitions import read_utf8
 from bucketlog.local.disk import entries
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
 
 _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
 _ID: Final = "id"
+_SHORTAGES: Final = errno.EMFILE, errno.ENFILE, errno.ENOMEM
+_RETRY_S: Final = 0.1
 
 
 class ResultFile:
@@ -32,12 +36,15 @@ class ResultFile:
     def remove(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
 
-    async def read(self) -> Any:
-        """None if the job left none."""
-        try:
-            return await self._checkout.env.offload(self._read) if self._is_large() else self._read()
-        except OSError as error:
-            raise InvalidInput(f"Could not read BUCKETLOG_RESULT: {error}.") from error
+    async def read(self, stop: asyncio.Event) -> Any:
+        """None if the job left none. Until `stop`, it waits out a shortage, which is no fault of the job's."""
+        while True:
+            try:
+                return await self._checkout.env.offload(self._read) if self._is_large() else self._read()
+            except OSError as error:
+                if error.errno not in _SHORTAGES or stop.is_set():
+                    raise InvalidInput(f"Could not read BUCKETLOG_RESULT: {error}.") from error
+            await asyncio.sleep(_RETRY_S)
 
     def _is_large(self) -> bool:
         return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
@@ -49,7 +56,7 @@ class ResultFile:
             return None
         if not self.path.is_file():
             raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
-        text = read_text(self.path, 2 * MAX_COMMIT_BYTES)
+        text = read_utf8(self.path, 2 * MAX_COMMIT_BYTES)
         if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
             raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
         return parse_json(text, "BUCKETLOG_RESULT", may_quote=False)

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextvars
-import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import partial
 from typing import TypeVar
+
+from bucketlog.threads import start_daemon
 
 T = TypeVar("T")
 
@@ -22,5 +24,5 @@ def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
         except BaseException as error:
             future.set_exception(error)
 
-    threading.Thread(target=contextvars.copy_context().run, args=[run], name="bucketlog job", daemon=True).start()
+    start_daemon("bucketlog job", partial(contextvars.copy_context().run, run))
     return asyncio.wrap_future(future)

@@ -267,12 +267,19 @@ class _Contender:
 
     async def _require_revoked(self, view: LocalView, grant: Grant, must_look: bool) -> None:
         observations = self._observations
-        if grant.may_be_regained and (now := self._env.now()) - self._answered_at > self._poll_s + grant.ttl_s / 4:
-            self._spares_until = now + _REPRIEVE_S
+        began_at, lapse_s = self._env.now(), self._poll_s + grant.ttl_s / 4
+        if grant.may_be_regained and self._answered_at == math.inf:  # an outage may have ended just before this call
+            self._spares_until = max(self._spares_until, began_at + self._env.tuning.first_reprieve_s)
+            self._answered_at = began_at
+        if grant.may_be_regained and began_at - self._answered_at > lapse_s:
+            self._spares_until = began_at + _REPRIEVE_S
         if must_look or self._env.now() >= self._look_at:
             observations.load()
             is_spared = self._env.now() < self._spares_until
-            finding = await examine(self._checkout, grant, observations, spares=is_spared)
+            prompt_until = began_at + lapse_s if grant.may_be_regained else math.inf
+            finding = await examine(self._checkout, grant, observations, -math.inf if is_spared else prompt_until)
+            if self._env.now() > prompt_until:
+                self._spares_until = self._env.now() + _REPRIEVE_S
             observations.save(view)
             is_in_doubt = finding is Liveness.UNKNOWN or (is_spared and finding is not Liveness.REVOKED)
             if grant.may_be_regained and is_in_doubt and not await self._can_write():

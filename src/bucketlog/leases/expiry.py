@@ -135,11 +135,11 @@ class Liveness(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-async def examine(checkout: Checkout, grant: Grant, observations: Observations, spares: bool = False) -> Liveness:
-    """Read the heartbeat, and revoke it if it has stood still for the TTL."""
+async def examine(checkout: Checkout, grant: Grant, observations: Observations, until: float = math.inf) -> Liveness:
+    """Read the heartbeat, and revoke it if it has stood still for the TTL, unless the read ends after `until`."""
     observations.of(grant)
     finding, may_revoke = await _read(checkout, grant, observations)
-    if may_revoke and not spares and observations.time_left_s(grant) <= 0:
+    if may_revoke and checkout.env.now() <= until and observations.time_left_s(grant) <= 0:
         return await revoke(checkout, grant, observations)
     return finding
 

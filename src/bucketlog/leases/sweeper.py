@@ -12,7 +12,7 @@ from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.expiry import Liveness, Observations, examine, revoke, survey
-from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, RECOVERY, Grant
+from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import run_all, stop
@@ -245,7 +245,7 @@ class Sweeper:
 
     def _left_s(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> float:
         left_s = 0.0 if seems_revoked else self._observations.time_left_s(grant)
-        if grant.name.startswith(JOB_LEASES):  # an outage may have ended just before this sweeper began
+        if grant.may_be_regained:  # an outage may have ended just before this sweeper began
             left_s = max(left_s, self._spares_jobs_until - self._checkout.env.now())
         return max(left_s, reprieve.left_s(grant, seems_revoked))
 
