@@ -42,7 +42,7 @@ from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
-from bucketlog.tasks import stop
+from bucketlog.tasks import start_lazily, stop
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
@@ -464,7 +464,7 @@ class Runner:
 
     def _start(self, purpose: object, work: Callable[..., Coroutine[Any, Any, Any]], *arguments: object) -> None:
         if purpose not in self._tasks:
-            self._tasks[purpose] = asyncio.create_task(self._supervise(purpose, work, arguments))
+            self._tasks[purpose] = start_lazily(self._supervise(purpose, work, arguments))
 
     async def _supervise(
         self, purpose: object, work: Callable[..., Coroutine[Any, Any, Any]], arguments: Sequence[object]
