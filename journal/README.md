@@ -143,7 +143,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-55](bug-loss-55-discarded-rewind-vouches.md) | a checkout loses a saved write that a recovery left out, and keeps no copy | fixed |
 | [loss-56](bug-loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
 | [loss-57](bug-loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
-| [loss-58](bug-loss-58-two-dates-ahead.md) | two dates ahead | open |
+| [loss-58](bug-loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
 | [loss-59](bug-loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
 | [loss-60](bug-loss-60-cloned-server.md) | cloned server | open |
 | [wrong-01](bug-wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
@@ -188,7 +188,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
 | [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
-| [job-12](bug-job-12-date-behind-prunes.md) | date behind prunes | open |
+| [job-12](bug-job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
 | [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
 | [job-15](bug-job-15-branch-raises-limit.md) | an old branch raises a limit, and a lowered one misses earlier jobs | fixed |
@@ -204,7 +204,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-25](bug-job-25-paused-queue-returning-runner.md) | a runner that was cut off at its claim starts a job of a paused queue | fixed |
 | [job-26](bug-job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
 | [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
-| [job-28](bug-job-28-wrong-date-starts-early.md) | wrong date starts early | open |
+| [job-28](bug-job-28-wrong-date-starts-early.md) | a wrong date at the bucket starts jobs early | fixed |
 | [job-29](bug-job-29-outage-fails-a-call.md) | an outage fails a job that is inside a call | fixed |
 | [job-30](bug-job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | partly fixed |
 | [job-31](bug-job-31-install-under-a-runner.md) | `pip install` under a runner fails or loses its jobs | fixed |
@@ -212,7 +212,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-33](bug-job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
 | [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
 | [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
-| [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | partly fixed |
+| [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
 | [leak-01](bug-leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
 | [leak-02](bug-leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
 | [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |

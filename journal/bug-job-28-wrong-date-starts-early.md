@@ -1,14 +1,22 @@
-# job-28: wrong date starts early
+# job-28: a wrong date at the bucket starts jobs early
 
-State: open
+State: fixed
 
 Found by: the `record` and `suspects` testers, which are models.
 
-Showed: A wrong date at the bucket starts delayed jobs, retries and schedules early.
+Showed: A runner that started while the bucket's date was a day ahead ran delayed jobs and slots hours early.
 
-Cause: `bucket/timekeeping.py` accepts a date that is steady for 30 s, even against both the machine and the log.
-`jobs/attempt.py` dates a retry or a result's delay by the bucket alone.
+Cause: `bucket/timekeeping.py` accepted a date that was steady for 30 s, even against both the machine and the log.
 
-No fix has been made. Meanwhile: Stop runners while the bucket's date is wrong.
+Fix: A new runner that disagrees with the bucket reads the log's times. If they end nearer to its own date, it warns,
+and starts work by its own date for half of the difference, up to an hour. Retries and the delays of results were mended
+earlier.
 
-Test: `test_a_bucket_whose_date_is_ahead_starts_no_job_early`, in `tests/known_issues/`, expected to fail.
+Cost: A runner whose own date is behind, by about as long as the store has been silent, starts slots and delays late for
+that long.
+
+Test: `test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_slot` and
+`test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end`, in `tests/jobs/test_job_clocks.py`.
+
+Limit: If the log ended long before the machine's date too, it sides with neither, and the bucket is believed after 30
+s. To wait there as well would hold up every schedule of a quiet store whose runner has a wrong date.

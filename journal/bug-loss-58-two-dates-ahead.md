@@ -1,14 +1,24 @@
-# loss-58: two dates ahead
+# loss-58: two dates that are both ahead drop history and ended jobs
 
-State: open
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
-Showed: If a machine's date and the bucket's are both far ahead, history and ended jobs are dropped early, so a job's id
-can run twice.
+Showed: With a machine's date and the bucket's both a month ahead for 6 s, history and ended jobs were dropped, and a
+job's id ran twice.
 
-Cause: `bucket/timekeeping.py` trusts two dates that agree, even against the log's own times.
+Cause: `bucket/timekeeping.py` trusted two dates that agreed, even against the log's own times.
 
-No fix has been made. Meanwhile: Stop bucketlog on machines whose date is wrong.
+Fix: Collection and pruning age the past by `time_to_age_by`, which is at most two hours past the newest time that has
+stood in the log for an hour, unless the process has itself counted an hour of the present dates. A shorter
+`--keep-history` still goes by the dates, since it asks first.
 
-Test: `test_two_dates_that_are_a_month_ahead_drop_no_history`, in `tests/known_issues/`, expected to fail.
+Cost: In a store that has been silent, old history and jobs go an hour after it wakes, or at the next `gc`. Pruning
+reads `head` once more.
+
+Test: `test_two_dates_that_leap_ahead_drop_no_history_until_the_log_has_gone_on` in
+`tests/maintenance/test_retention_clocks.py`, and `test_two_dates_that_leap_ahead_prune_nothing_until_they_have_lasted`
+in `tests/jobs/test_job_clocks.py`.
+
+Limit: Two dates that stay wrong together for over an hour are believed. Every clock and the log then show just what
+they would if the store had been silent for that long, so no rule can tell the two apart. It can only wait longer.

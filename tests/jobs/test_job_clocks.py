@@ -6,7 +6,8 @@ import pytest
 from job_world import apply_and_start, start_runner, until
 from msgspec.structs import replace
 
-from bucketlog import Unavailable
+from bucketlog import JobDefinition, Unavailable
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.jobs import keys, ledger
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
@@ -309,3 +310,100 @@ async def test_a_runner_whose_dates_are_all_behind_shortens_no_delay(world, star
     await start_runner(world, "b", starts.definition())
     await until(lambda: starts, 400)
     assert 299 <= starts[0][2] < 305
+
+
+@virtual
+async def test_a_mark_that_two_wrong_dates_moved_ahead_is_moved_back(world, starts):
+    definition = starts.definition(schedule="*/2 * * * *")
+    (await apply_and_start(world, "a", definition)).crash()
+    wrong = await start_a_month_ahead(world, "wrong", definition)
+    await until(lambda: starts)
+    wrong.crash()
+    world.bucket.clock_error_s = 0
+    await start_runner(world, "a", definition)
+    await asyncio.sleep(250 - true_time())
+    assert starts.ids[-2:] == ["job@2027-01-15T08:02:00Z", "job@2027-01-15T08:04:00Z"]
+
+
+@virtual
+async def test_a_bucket_whose_date_is_behind_until_it_settles_prunes_no_job(world, starts):
+    me = await world.start("me")
+    world.bucket.clock_error_s = -MONTH_S
+    await start_runner(world, "runner", starts.definition())
+    await asyncio.sleep(36)
+    await me.db.jobs.submit("job", id="payroll")
+    await asyncio.sleep(4)
+    world.bucket.clock_error_s = 0
+    await asyncio.sleep(60)
+    assert not (await me.db.jobs.submit("job", id="payroll")).created
+    assert len(starts) == 1
+
+
+@pytest.mark.parametrize("error_s", [600, 86_400, MONTH_S])
+@virtual
+async def test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_slot(world, starts, caplog, error_s):
+    definition = starts.definition(schedule="*/2 * * * *")
+    me = await world.start("me", follow=False)
+    await me.db.schedules.apply(definition)
+    await me.db.jobs.submit("job", "delayed", delay=200)
+    world.bucket.clock_error_s = error_s
+    await start_runner(world, "runner", definition)
+    await asyncio.sleep(250)
+    assert starts.ids == ["job@2027-01-15T08:02:00Z", "delayed", "job@2027-01-15T08:04:00Z"]
+    assert all(due <= start[2] < due + 5 for due, start in zip((120, 200, 240), starts, strict=True))
+    assert "ahead of both this machine's and the log's" in caplog.text
+
+
+@pytest.mark.parametrize(("idle_s", "wait_s"), [(0, 30), (600, 300), (6000, 30)])
+@virtual
+async def test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end(world, starts, idle_s, wait_s):
+    me = await world.start("me", follow=False)
+    await asyncio.sleep(idle_s)
+    world.machine("runner").clock.wall_error_s, began_at = -600, true_time()
+    await me.db.jobs.submit("job", delay=10)
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 400)
+    assert wait_s <= starts[0][2] - began_at < wait_s + 15
+
+
+@virtual
+async def test_two_dates_that_leap_ahead_prune_nothing_until_they_have_lasted(starts):
+    with World(tuning=Tuning(job_prune_interval_s=600)) as world:
+        me = await world.start("me", follow=False)
+        await me.db.jobs.submit("job", "payroll")
+        await me.run(me.db.work(starts.definition(), until_idle=True))
+        runner = await start_a_month_ahead(world, "a", starts.definition())
+        await asyncio.sleep(PROOF_S - 100)
+        assert len(await runner.db.jobs.list()) == 1
+        await asyncio.sleep(800)
+        assert await runner.db.jobs.list() == []
+
+
+@virtual
+async def test_a_backoff_is_not_cut_short_by_the_rounding_of_dates(world, monkeypatch):
+    times = []
+
+    async def failing(_):
+        times.append(true_time())
+        return {"fail": "on purpose"}
+
+    me, job = await world.start("me"), {"job": JobDefinition(function=failing, retries=1, backoff=10)}
+    await me.db.jobs.submit("job")
+    for name, rounding_s in ("down", -0.9), ("up", 0.9):
+        runner = await world.start(name)
+        monkeypatch.setattr(
+            runner.bucket, "time", lambda exact=runner.bucket.time, by=rounding_s: exact() and exact() + by
+        )
+        await runner.run(runner.db.work(job, max_jobs=1))
+    assert times[1] - times[0] >= 10
+
+
+@virtual
+async def test_a_retry_from_a_machine_that_is_ahead_keeps_the_delay(world):
+    me = await world.start("me", follow=False)
+    job = await me.db.jobs.submit("job", "j", delay=3600)
+    await me.db.jobs.cancel("j")
+    world.machine("ahead").clock.wall_error_s = MONTH_S
+    ahead = await world.start("ahead", follow=False)
+    await ahead.run(ahead.db.jobs.retry("j"))
+    assert (await ahead.db.jobs.show("j")).due_at == job.due_at

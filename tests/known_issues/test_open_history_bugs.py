@@ -8,7 +8,7 @@ from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import joined_records, recover
 
-from bucketlog import Diverged, Error, HistoryGone
+from bucketlog import Diverged, Error
 from bucketlog_lab.simulation import virtual
 
 HOUR_S = 3600
@@ -45,22 +45,6 @@ async def test_a_stale_swap_does_not_bring_back_a_deleted_head(world):
         await stale
         kept = await joined_records(world)
         expect(len(kept) == 6, f"the put was saved, and the log has only {list(kept)}")
-
-
-@open_bug("loss-58")
-@virtual
-async def test_two_dates_that_are_a_month_ahead_drop_no_history(world):
-    b = await world.start("b", follow=False)
-    first = (await b.db.put("k", 1)).commit
-    await b.db.put("k", 2)
-    await b.db.snapshot()
-    world.bucket.clock_error_s = world.machine("a").clock.wall_error_s = 30 * 24 * HOUR_S
-    a = await world.start("a", follow=False)
-    await a.run(a.db.gc())
-    world.bucket.clock_error_s = 0
-    c = await world.start("c", follow=False)
-    with expect_no(HistoryGone):
-        await c.db.get_at("k", first)
 
 
 @open_bug("loss-60")

@@ -72,3 +72,31 @@ async def test_the_bucket_overrules_a_machine_once_it_has_kept_to_its_date():
         await asyncio.sleep(PROOF_S + 1)
         await node.db.gc()
         assert oldest_commit(world) == 30
+
+
+async def gc_a_month_ahead(world, **options):
+    world.bucket.clock_error_s = world.machine("b").clock.wall_error_s = MONTH_S
+    node = await world.start("b", follow=False)
+    await node.run(node.db.gc(**options))
+    await node.run(node.db.close())
+
+
+@virtual
+async def test_two_dates_that_leap_ahead_drop_no_history_until_the_log_has_gone_on():
+    with World(tuning=ON_REQUEST) as world:
+        await make_history((await world.start("a", follow=False)).db)
+        for wait_s in 0, 60:
+            await asyncio.sleep(wait_s)
+            await gc_a_month_ahead(world)
+            assert oldest_commit(world) == 0
+        await asyncio.sleep(PROOF_S)
+        await gc_a_month_ahead(world)
+        assert oldest_commit(world) == 30
+
+
+@virtual
+async def test_a_shorter_history_that_is_asked_for_goes_by_the_dates():
+    with World(tuning=ON_REQUEST) as world:
+        await make_history((await world.start("a", follow=False)).db)
+        await gc_a_month_ahead(world, keep_history=86_400)
+        assert oldest_commit(world) == 30

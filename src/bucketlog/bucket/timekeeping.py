@@ -7,6 +7,7 @@ if one of the others bears it out, or once the bucket has kept to it for a while
 
 import enum
 import math
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from functools import lru_cache
 from typing import Final
@@ -75,6 +76,7 @@ class Timekeeper:
         self._newest_offset_s = math.inf
         self._steady_since = math.inf  # when the run of replies that agree with the newest began
         self._stamp, self._stamp_heard_at = -math.inf, -math.inf
+        self._disputed_until = -math.inf
 
     def note_reply(self) -> None:
         if (date := self.bucket.time()) is None:
@@ -100,8 +102,22 @@ class Timekeeper:
 
     def note_stamp(self, stamp: float) -> None:
         """A time that the bucket has just given without rounding it. Its clock has reached that, whatever its dates."""
-        if self.is_settled and _agree(stamp, self.latest()):
+        if self.is_settled and _agree(stamp, self.latest_likely()):
             self._stamp, self._stamp_heard_at = stamp, self._env.now()
+
+    def note_log(self, times: Iterable[float]) -> float:
+        """Gives the seconds for which work must wait for this machine's date, because the log sides with that.
+
+        The newest times do not count, since the same wrong dates may have gone into them.
+        """
+        own, date = self._env.wall_time(), self.time()
+        half_s = (date - own) / 2
+        wait_s = min(half_s, PROOF_S)
+        older = max((time for time in times if time <= date - wait_s), default=-math.inf)
+        if self.is_proven or wait_s <= SETTLE_S or not own - half_s < older <= own + _AGREEMENT_S:
+            return 0.0
+        self._disputed_until = min(self._steady_since, self._env.now()) + wait_s
+        return max(0.0, self._disputed_until - self._env.now())
 
     @property
     def is_settled(self) -> bool:
@@ -112,6 +128,11 @@ class Timekeeper:
     @property
     def is_proven(self) -> bool:
         return self._trust is Trust.PROVEN and self.is_settled
+
+    @property
+    def has_lasted(self) -> bool:
+        """Whether this process has itself counted PROOF_S of the present dates."""
+        return self.is_proven and self._env.now() - self._steady_since >= PROOF_S
 
     @property
     def has_heard(self) -> bool:
@@ -128,13 +149,22 @@ class Timekeeper:
         return self.earliest() if self.is_settled else self.time() - _ROUNDING_S
 
     def earliest(self) -> float:
-        """It is no earlier than this, so what is due by then may start."""
+        """It is no earlier than this, unless the log disputes it."""
         dated, since_s = min(self._candidates()), self._env.now() - self._stamp_heard_at
         return max(dated - _ROUNDING_S, min(dated, self._stamp + since_s) if since_s < STAMP_KEPT_S else -math.inf)
 
+    def due_time(self) -> float:
+        """What is due by then may start."""
+        is_disputed = self._env.now() < self._disputed_until and not self.is_proven
+        return min(self.earliest(), self._env.wall_time()) if is_disputed else self.earliest()
+
+    def latest_likely(self) -> float:
+        """It is no later than this, unless dates that have settled are wrong."""
+        return max(self._candidates())
+
     def latest(self) -> float:
         """It is no later than this, so what must be kept for a while is counted from here."""
-        return max(self._candidates())
+        return self.latest_likely() if self.is_proven else max(self.latest_likely(), self._env.wall_time())
 
     def proven_bounds(self) -> tuple[float, float]:
         """The earliest and the latest, for steps that cannot be undone. Any source that is not disproved counts."""

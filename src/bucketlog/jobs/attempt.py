@@ -460,7 +460,8 @@ class LiveAttempt:
         elif (failures := stored.count("failed", "timeout")) > definition.retries:
             move = Move.FAIL
         else:
-            move, stored = Move.HAND_BACK, stored.delayed(now, definition.retry_delay_s(failures))
+            delay_s = definition.retry_delay_s(failures)  # another runner's dates may be rounded the other way
+            move, stored = Move.HAND_BACK, stored.delayed(now, delay_s and delay_s + submit.CLOCK_LAG_S)
         return stored.moved(move, kept_from, definition.keep_days, is_claimed=True)
 
     async def _hand_back(self) -> None:

@@ -23,6 +23,7 @@ from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.scheduler import Scheduler
 from bucketlog.maintenance import leftovers
+from bucketlog.maintenance.retention import time_to_age_by
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
@@ -67,7 +68,7 @@ class Chores:
         if (holds := board.holds).ended or holds.open_gates:
             yield JobChore(self.undo_holds, min([*holds.ended.values(), *holds.open_gates.values()]))
         elif holds.delays:
-            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.earliest())
+            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.due_time())
         if misdated := holds.watch.misdated(clock):
             yield JobChore(self.redate_delays, min(delay.redate_at(clock) for delay in misdated.values()))
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
@@ -88,7 +89,7 @@ class Chores:
         holds, clock = self._board.holds, self._checkout.client.clock
 
         def undoing(view: LocalView) -> Request:
-            edit, now = HoldsEdit(view, clock.latest()), clock.earliest()
+            edit, now = HoldsEdit(view, clock.latest()), clock.due_time()
             for key in islice((key for key in sorted(holds.delays) if keys.due_at_of(key) <= now), _BATCH_JOBS):
                 edit.end_delay(key)
             for key in islice(holds.ended, _BATCH_JOBS):
@@ -104,7 +105,7 @@ class Chores:
         watch, clock = self._board.holds.watch, self._checkout.client.clock
 
         def redating(view: LocalView) -> Request:
-            edit, now = HoldsEdit(view, clock.latest()), self._checkout.env.now()
+            edit, now = HoldsEdit(view, clock.latest_likely()), self._checkout.env.now()
             ripe = ((key, delay) for key, delay in watch.misdated(clock).items() if delay.redate_at(clock) <= now)
             for key, delay in islice(ripe, _BATCH_JOBS):
                 edit.redate_delay(key, delay.due_at, delay.watched_out_at - now)
@@ -116,13 +117,14 @@ class Chores:
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
         checkout, (now, _) = self._checkout, self._checkout.client.clock.proven_bounds()
+        aged_at = min(now, time_to_age_by(await checkout.head(), checkout.client.clock))
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         marking = Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger")
         swept = await checkout.read(lambda view: leftovers.sweeping(view, [keys.IDLE, *leftovers.LINES], now), None)
         await checkout.commit(ledger.joined(marking, swept))
         unused = self._board.unused_capabilities()
-        expired = await read_whole_ledger(checkout, lambda view: _expired(view, now), None) + unused
+        expired = await read_whole_ledger(checkout, lambda view: _expired(view, aged_at), None) + unused
         for start in range(0, len(expired), _BATCH_JOBS):
             batch = expired[start : start + _BATCH_JOBS]
             deletions = ledger.writes_of({key: None for key, _ in batch})

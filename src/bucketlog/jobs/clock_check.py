@@ -10,6 +10,7 @@ from typing import Final
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.checkout import Checkout
+from bucketlog.maintenance.retention import dated_rounds
 from bucketlog.protocol.names import HEAD, PROBES
 from bucketlog.tasks import run_all
 
@@ -20,6 +21,17 @@ _POLL_S: Final = 0.08
 async def check_clock(checkout: Checkout) -> None:
     """Nothing is tried again: a failure only makes the slot up to a second or two late."""
     await run_all([_find_tick(checkout), _stamp(checkout)])
+
+
+async def check_date(checkout: Checkout) -> list[str]:
+    """Asks the log which is right, if this machine disagrees with the bucket. Gives any warning."""
+    clock = checkout.client.clock
+    if clock.is_proven or not (wait_s := clock.note_log(time for time, _ in dated_rounds(await checkout.head()))):
+        return []
+    return [
+        "The bucket's date is ahead of both this machine's and the log's. "
+        f"For the next {wait_s:.0f} s, slots and delays wait for this machine's. Check both clocks."
+    ]
 
 
 async def _find_tick(checkout: Checkout) -> None:

@@ -39,7 +39,7 @@ class DelayWatch:
 
     def misdated(self, clock: Timekeeper) -> dict[bytes, Delay]:
         """Those said to have begun at a time that is still to come."""
-        if self._last_began_at <= (latest := clock.latest() + MARGIN_S):
+        if self._last_began_at <= (latest := clock.latest_likely() + MARGIN_S):
             return {}
         self._last_began_at = max((delay.began_at for delay in self._delays.values()), default=-math.inf)
         return {key: delay for key, delay in self._delays.items() if delay.began_at > latest}

@@ -84,6 +84,11 @@ class HoldsEdit:
         """Whether work that can wait should be left to another commit."""
         return len(self._changes) >= self._most_changes or self._stored_bytes >= MOST_FURTHER_BYTES
 
+    @property
+    def time_reached(self) -> float:
+        """`now` may be far too late, but not the log's time as well."""
+        return min(self._now, self._view.position.time)
+
     def find(self, id: str) -> JobRecord | None:
         return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
 

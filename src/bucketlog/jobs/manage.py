@@ -58,7 +58,7 @@ def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     """A job that ended without a result gets its attempts and retries anew. A pending one's delay ends."""
     if (stored := entry.moved(Move.RETRY, now)) == entry.settled(now) and stored.due_at is None:
         return None
-    is_delay_kept = entry.settled(now).state != "pending" and (stored.due_at or 0) > now - MARGIN_S
+    is_delay_kept = entry.settled(now).state != "pending" and (stored.due_at or 0) > edit.time_reached - MARGIN_S
     edit.revive(entry.id, stored, stored.due_at if is_delay_kept else None)
     return Request(message=f"retry job {entry.id}")
 

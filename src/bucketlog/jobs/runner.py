@@ -28,7 +28,7 @@ from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.chores import Chores, JobChore
-from bucketlog.jobs.clock_check import check_clock
+from bucketlog.jobs.clock_check import check_clock, check_date
 from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition
 from bucketlog.jobs.execution import Executor
 from bucketlog.jobs.ledger import JobEntry
@@ -95,7 +95,7 @@ async def work(
 
     await checkout.sync()
     await checkout.require_home()
-    for warning in await steering.introduce(checkout, definitions, served):
+    for warning in await check_date(checkout) + await steering.introduce(checkout, definitions, served):
         reporter.warn(warning)
     checkout.follow()
     if concurrency > (most := _most_children()) and not all(callable(job.function) for job in definitions.values()):
@@ -220,7 +220,7 @@ class Runner:
         in_line, absent = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
-        wake_at = self._board.next_due_at - self._checkout.client.clock.earliest() + timing.now
+        wake_at = self._board.next_due_at - self._checkout.client.clock.due_time() + timing.now
         if self._readiness.look_again_at <= timing.now:
             self._start(_LOOKING, self._readiness.look_again)
         else:
@@ -397,7 +397,7 @@ class Runner:
             self._board.change_capabilities(self._readiness.capabilities)
             self._board.catch_up(checkout, now)
             self._follow_routes()
-        self._board.release_due(checkout.client.clock.earliest(), now)
+        self._board.release_due(checkout.client.clock.due_time(), now)
         crowd = health.header.combining.crowd if health.header else 0
         patience_s = (max(1, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:

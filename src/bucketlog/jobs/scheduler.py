@@ -91,7 +91,8 @@ class Scheduler:
             return self._planned_at, self._marks_where(lambda _, moved_after: moved_after > latest)
         if self._due_at == _AT_ONCE:
             return self._planned_at, self._due_marks
-        return now + self._due_at - self._clock.present(), self._due_marks
+        time = self._clock.due_time() if self._clock.is_settled else self._clock.present()
+        return now + self._due_at - time, self._due_marks
 
     async def submit_slots(self) -> None:
         """Slots and marks move in one commit, so a runner that wakes late cannot submit a pruned slot again."""
@@ -102,24 +103,24 @@ class Scheduler:
             await self._checkout.commit(request)
 
     def _due_request(self, view: LocalView) -> Request:
-        now, latest = self._clock.earliest(), self._clock.proven_bounds()[1]
+        now, latest, due_time = self._clock.earliest(), self._clock.proven_bounds()[1], self._clock.due_time()
         jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
         for each, marked in zip(self._followed, self._marked, strict=True):
             entry, (due_at, moved_after) = each.entry.marked(marked[1]), self._times[marked]
-            if (record := entry.record) is None or not (due_at <= now or moved_after > latest):
+            if (record := entry.record) is None or not (due_at <= due_time or moved_after > latest):
                 continue
             standing, terms = entry.standing(view, record, now, latest), record.terms
             slots: list[int] = []
-            if standing.mark and standing.mark.slot <= now:
-                slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(now))
+            if standing.mark and standing.mark.slot <= due_time:
+                slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(due_time))
                 standing = Standing(standing.record, mark)
             if slots and terms.overlap == "skip":
                 slots = [] if schedules.is_unfinished(view, entry.name, slots[-1]) else slots[-1:]
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
-                    jobs[id] = JobRecord(entry.name, round(now, 3), terms.args)
+                    jobs[id] = JobRecord(entry.name, round(due_time, 3), terms.args)
             requests.append(entry.saving(standing))
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:

@@ -36,7 +36,7 @@ MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
 _CLOCK_CHECK_S: Final = 1.0
-_CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
+CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
 
 NewJobs = dict[str, JobRecord]
 
@@ -143,7 +143,7 @@ async def learn_time(checkout: Checkout) -> None:
     clock, left_s = checkout.client.clock, checkout.env.patience(SETTLE_S + checkout.timeout_s)
     if not clock.has_heard:
         await checkout.sync()
-    while (doubt_s := clock.latest() - clock.earliest()) > MARGIN_S:
+    while (doubt_s := clock.latest_likely() - clock.earliest()) > MARGIN_S:
         if not left_s():
             raise Unavailable("The bucket's dates keep changing, so nothing was written. Run `bucketlog doctor`.")
         times = [time for time, _ in dated_rounds(await checkout.head())]
@@ -196,7 +196,7 @@ def _new_job(submission: Any, now: float) -> JobRecord:
         encode_args(submission.get("args")),
         queue=None if queue is None else require_label(queue, "queue"),
         priority=priority,
-        due_at=round(now + _CLOCK_LAG_S + delay, 3) if delay else None,
+        due_at=round(now + CLOCK_LAG_S + delay, 3) if delay else None,
         after=_dependencies(submission.get("after", ())),
         when=when,
     )

@@ -24,7 +24,7 @@ from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.merging import upload_merged
-from bucketlog.maintenance.retention import plan_floor, time_to_age_by
+from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_newest_outdated, take_snapshot
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
@@ -189,7 +189,8 @@ class _Collector:
         await self._checkout.commit(replace(request, lineage=self._before.position.lineage), self._fences)
 
     def _plan(self, head: Head) -> RaiseFloor:
-        return plan_floor(head, time_to_age_by(head, self._client.clock), self._history_s, self._checkout.env.tuning)
+        age_by = agreed_time if self._history_s < self._before.index.history_s else time_to_age_by
+        return plan_floor(head, age_by(head, self._client.clock), self._history_s, self._checkout.env.tuning)
 
     def _as_planned(self, head: Head) -> Head:
         return replace(head, index=self._floor.apply(head.index, head.position) or head.index)

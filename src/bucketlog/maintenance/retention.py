@@ -8,19 +8,36 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index, RaiseFloor, SnapshotRef
 from bucketlog.tuning import Tuning
 
+_LONGEST_LEAP_S = 2 * PROOF_S
+
 
 def time_to_age_by(head: Head, clock: Timekeeper) -> float:
-    """A time that two sources say has come. Only by this may the past be called old."""
+    """Only by this may the past be called old, unless someone has said how much of it to keep.
+
+    Two dates that have both leapt ahead look like a long silence in the log. So a silence counts only once the log,
+    or this process, has gone on for a while after it.
+    """
+    if clock.has_lasted:
+        return agreed_time(head, clock)
+    return min(agreed_time(head, clock), max(_lasting_times(head, clock), default=math.inf) + _LONGEST_LEAP_S)
+
+
+def agreed_time(head: Head, clock: Timekeeper) -> float:
+    """A time that two sources say has come."""
     earliest, _ = clock.proven_bounds()
     if earliest < head.index.snapshots[0].position.time:
         # This machine's date is before all of the history, so the log must bear the bucket out in its place.
-        # Its newest times will not do, since the same wrong dates may have gone into them.
-        return max([earliest, *(time for time, _ in dated_rounds(head) if time <= clock.time() - PROOF_S)])
+        return max([earliest, *_lasting_times(head, clock)])
     return earliest
 
 
+def _lasting_times(head: Head, clock: Timekeeper) -> list[float]:
+    """The log's newest times will not do as evidence, since the same wrong dates may have gone into them."""
+    return [time for time, _ in dated_rounds(head) if time <= clock.time() - PROOF_S]
+
+
 def plan_floor(head: Head, now: float, history_s: float, tuning: Tuning) -> RaiseFloor:
-    """`now` comes from `time_to_age_by`."""
+    """`now` comes from `time_to_age_by` or `agreed_time`."""
     grace_s = min(tuning.collect_grace_s, history_s)
     floor = _round_at(head, now - grace_s) if grace_s else head.position.round
     unwanted = unwanted_snapshots(head.index, now, history_s, tuning)
