@@ -1,11 +1,16 @@
 """A forked child inherits no lock from bucketlog's threads, such as OpenSSL's while a connection is being secured."""
 
+import asyncio
 import multiprocessing
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 
+import pytest
+
 import bucketlog
+from bucketlog import aio
+from bucketlog.api.database import checkout_of
 
 FORK = multiprocessing.get_context("fork")
 in_a_library = threading.Lock()
@@ -29,3 +34,24 @@ def test_a_fork_waits_until_the_databases_thread_holds_no_lock(url, tmp_path):
         is_inside.wait()
         assert list(pool.map(write_unless_locked, [tmp_path] * 2)) == [True, True]
         assert db.put("k", 2).commit == 3
+
+
+def test_a_forked_child_sends_nothing_through_its_parents_async_database(url, tmp_path):
+    def child():
+        with pytest.raises(bucketlog.Error, match="before a fork"):
+            asyncio.run(db.put("k", "child"))
+        assert "before a fork" in asyncio.run(client.get("head")).detail
+
+    async def opened():
+        return await aio.open(tmp_path, follow=False)
+
+    bucketlog.init(url, tmp_path)
+    with asyncio.Runner() as runner:
+        db = runner.run(opened())
+        client = checkout_of(db).client
+        runner.run(db.put("k", "parent"))
+        (process := FORK.Process(target=child)).start()
+        process.join()
+        assert process.exitcode == 0
+        assert runner.run(db.put("k", "again")).commit == 2
+        runner.run(db.close())

@@ -161,3 +161,34 @@ def test_a_forked_child_opens_the_checkout_while_its_parent_reads(run):
             assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 7
         print("done")
     """) == ["done"]
+
+
+@pytest.mark.parametrize("stream", [lambda db: db.watch(after=0), lambda db: db.log(), lambda db: db.show(1)])
+@virtual
+async def test_a_stream_gets_on_although_each_read_is_cut_short(stream):
+    with World() as world:
+        a = await world.start("a")
+        await a.db.put("k", 1)
+        world.bucket.distances_s["a"] = 0.1
+        reading, items = stream(a.db), []
+        for _ in range(40):
+            with suppress(TimeoutError, StopAsyncIteration):
+                items.append(await asyncio.wait_for(anext(reading), 0.05))
+            await asyncio.sleep(0.2)
+        assert len(items) == 1
+
+
+@virtual
+async def test_a_feed_that_is_left_alone_after_timeouts_misses_and_repeats_nothing():
+    with World() as world:
+        a = await world.start("a")
+        feed = await a.db.watch()
+        for number, pause_s in enumerate((0, 5, 9.99, 10, 60)):
+            for _ in range(2):
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(anext(feed), 0.5)
+            await asyncio.sleep(pause_s)
+            saved = await a.db.put("k", number)
+            await asyncio.sleep(pause_s)
+            assert feed.commit < saved.commit
+            assert (await anext(feed)).value == number

@@ -2,12 +2,14 @@
 
 import json
 import sys
+import time
 
 import pytest
 from bucket.scripted_server import ScriptedServer, reply
 from shell import until
 from test_cli_hand_off import run, start_host
 
+from bucketlog import Unavailable
 from bucketlog_lab.store.settings import SECRET_KEY
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="commands are handed off only on Linux")
@@ -49,3 +51,13 @@ def test_a_caller_runs_its_own_credential_process(cli, teammate, store, tmp_path
     log_in("read-only")
     assert run(cli, "--timeout", "3", "put", "a", "2")[0][0] in (7, 8)
     assert teammate.get("a").value == 1
+
+
+def test_a_slow_credential_process_that_fails_is_reported_before_the_timeout(cli, tmp_path, monkeypatch):
+    (tmp_path / "config").write_text("[default]\ncredential_process = sh -c 'sleep 1; exit 1'\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    began_at = time.monotonic()
+    cli("get", "k", "--timeout", "60", code=Unavailable.exit_code)
+    assert time.monotonic() - began_at < 50

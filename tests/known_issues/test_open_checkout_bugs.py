@@ -1,17 +1,13 @@
 """Open bugs in following the log, and in the checkout's folder."""
 
-import os
-import stat
-from contextlib import suppress
 
 from lease_stage import take
 from open_bugs import expect, open_bug
 from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
-from upkeep_helpers import bulk_import, head_of
+from upkeep_helpers import head_of
 
-from bucketlog import DiskError, Unavailable
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink
 
 
@@ -38,32 +34,3 @@ async def test_short_commands_alone_get_a_snapshot_made_on_a_slow_link(world):
         await node.run(node.db.close())
     assert world.bucket.faults[0].fired
     expect(head_of(world).index.snapshots[-1].commit, "fifteen commands later, there is no snapshot")
-
-
-@open_bug("hang-30")
-@virtual
-async def test_join_keeps_its_timeout_at_a_silent_bucket(world):
-    await world.start("a")
-    world.bucket.inject("hang", client="b")
-    b, began_at = world.machine("b").new_node(), true_time()
-    with suppress(Unavailable):
-        await b.run(b.join(timeout=6))
-    expect(true_time() - began_at < 8, f"with a timeout of 6 s it took {true_time() - began_at:.1f} s")
-
-
-@open_bug("hang-28")
-@virtual
-async def test_a_member_of_a_checkouts_group_makes_no_folder_that_the_others_cannot_write(world):
-    a, shared = await world.start("a"), world.machine("shared")
-    shared.path.chmod(0o2770)
-    umask = os.umask(0o002)
-    try:
-        await (await world.start("shared")).db.close()
-        await bulk_import(a.db, {"imported": 1})
-        os.umask(0o022)
-        with suppress(DiskError):
-            await (await world.start("shared")).db.sync()
-    finally:
-        os.umask(umask)
-    closed = [path.name for path in shared.path.rglob("*") if path.is_dir() and not path.stat().st_mode & stat.S_IWGRP]
-    expect(not closed, f"the group cannot write to {closed}")

@@ -14,7 +14,6 @@ from open_bugs import expect, expect_no, open_bug
 
 import bucketlog
 from bucketlog.leases.grants import closing
-from bucketlog_lab.simulation import virtual
 
 OVERWROTE = "it saved a write after the lease was lost"
 
@@ -87,18 +86,6 @@ def test_a_program_starts_inside_many_nested_leases(db):
             stack.enter_context(db.lease(f"{number:0200}", ttl=300))
         with expect_no(OSError, "Argument list too long"):
             subprocess.run(["true"], check=True)
-
-
-@open_bug("fences-06")
-@virtual
-async def test_a_cancel_that_comes_as_a_tasks_write_ends_names_the_write(world):
-    db, caller = (await world.start("a")).db, asyncio.current_task()
-    adding = asyncio.create_task(db.add("n"))
-    adding.add_done_callback(lambda _: caller.cancel())
-    with pytest.raises(asyncio.CancelledError) as raised:
-        await adding
-    assert adding.result() == 1
-    expect(bucketlog.write_ids(raised.value), "write_ids says that nothing was written")
 
 
 @open_bug("again-02")

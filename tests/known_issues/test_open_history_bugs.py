@@ -73,17 +73,3 @@ async def test_an_older_copy_at_another_server_leaves_offline_reads_working(worl
     world.bucket.inject("outage")
     with expect_no(Diverged):
         await (await world.start("a", max_staleness=None, follow=False)).db.get("k")
-
-
-@open_bug("last-03")
-@virtual
-async def test_a_feed_starts_although_each_read_is_cut_short(world):
-    a = await world.start("a")
-    await a.db.put("k", 1)
-    world.bucket.distances_s["a"] = 0.1
-    feed, changes = a.db.watch(after=0), []
-    for _ in range(40):
-        with suppress(TimeoutError):
-            changes.append(await asyncio.wait_for(anext(feed), 0.05))
-        await asyncio.sleep(0.2)
-    expect(changes, "it gave nothing in 10 s")

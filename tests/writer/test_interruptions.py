@@ -492,3 +492,19 @@ def test_an_interrupted_call_begins_no_write_until_its_handler_has_returned(url,
             assert db.get("k").value == "stopped"
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("message", [None, "why"])
+@pytest.mark.parametrize("count", [1, 3])
+@virtual
+async def test_a_cancel_that_takes_the_place_of_a_result_names_its_writes_and_no_earlier_ones(count, message):
+    with World() as world:
+        db, caller = (await world.start("a")).db, asyncio.current_task()
+        await asyncio.create_task(db.add("earlier"))
+        adding = asyncio.gather(*(db.add("n") for _ in range(count))) if count > 1 else asyncio.create_task(db.add("n"))
+        adding.add_done_callback(lambda _: caller.cancel(message))
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await adding
+        caller.uncancel()
+        assert str(raised.value) == (message or "")
+        assert [(await db.outcome(id)).saved for id in write_ids(raised.value)] == [True] * count

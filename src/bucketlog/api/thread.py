@@ -10,7 +10,7 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
-from bucketlog.bucket.forks import hold_during_forks
+from bucketlog.bucket.forks import FORKED, hold_during_forks
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error
 from bucketlog.job_clock import on_clock
@@ -50,7 +50,7 @@ class LoopThread:
     def require_same_process(self) -> None:
         """The thread does not survive a fork."""
         if os.getpid() != self._pid:
-            raise Error("This database was opened before a fork. Open it again.")
+            raise Error(FORKED)
 
     def _require_other_thread(self) -> None:
         self.require_same_process()

@@ -1,5 +1,6 @@
 """The writes, which a database and a lease both offer."""
 
+import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
@@ -8,6 +9,7 @@ from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
+from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
@@ -26,11 +28,14 @@ class AsyncWrites:
     def __init__(self, checkout: Checkout, max_staleness: float | None) -> None:
         self._open_checkout: Checkout | None = checkout
         self._max_staleness = max_staleness
+        self._pid = os.getpid()
 
     @property
     def _checkout(self) -> Checkout:
         if self._open_checkout is None:
             raise Error(CLOSED)
+        if os.getpid() != self._pid:
+            raise Error(FORKED)
         return self._open_checkout
 
     async def put(

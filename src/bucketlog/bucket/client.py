@@ -7,10 +7,12 @@ import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
+from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
 
 from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.credentials import AWAITING_KEYS
 from bucketlog.bucket.interface import (
     CREATE,
     SLOWEST_LINK_BYTES_PER_S,
@@ -88,6 +90,10 @@ class Deadline:
         return min(self._longest_request_s, max(_LAST_TIMEOUT_S, self.left_s()))
 
 
+# With the task that set it, since those that it starts inherit it and may outlive it.
+_deadline: ContextVar[tuple[object, Deadline | None]] = ContextVar("bucketlog_deadline", default=(None, None))
+
+
 class Retry:
     """Counts failures in a row. Pauses double, and are jittered, so a fleet that failed together returns apart."""
 
@@ -114,14 +120,16 @@ class Denials:
         self._client, self._action = client, action
         self._left_s, self._failures, self._denials = (
             client.env.patience(_DENIED_FOR_S),
-            client.failures,
+            client.other_failures,
             client.denials,
         )
 
     @property
     def are_lasting(self) -> bool:
         client = self._client
-        is_only_denied = client.failures - self._failures == client.denials - self._denials >= _DENIALS_TO_BELIEVE
+        is_only_denied = (
+            client.other_failures == self._failures and client.denials - self._denials >= _DENIALS_TO_BELIEVE
+        )
         may_pass = self._action in client.allowed or self._left_s() > 0
         return is_only_denied and (self._action is Action.PROBE or not may_pass)
 
@@ -142,7 +150,7 @@ class BucketClient:
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
         self.moved_at = -math.inf  # when it last changed to another place
-        self.failures = self.denials = 0
+        self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None
 
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketClient":
@@ -187,6 +195,7 @@ class BucketClient:
     def note_failure(self, what: str, failure: Unknown) -> None:
         self.failures += 1
         self.denials += failure.hint is Hint.DENIED
+        self.other_failures += failure.hint is not Hint.DENIED and failure.code != AWAITING_KEYS
         self.last_failure = failure
         logger.debug("could not %s: %s", what, failure.detail, extra={"failure": failure})
 
@@ -241,9 +250,14 @@ class BucketClient:
         headway = self.headway()
         while True:
             deadline = Deadline(self.env, self.patience_s)
-            answer: T | Unknown = await self.ask(
-                action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
-            )
+            token = _deadline.set((asyncio.current_task(), deadline))
+            try:
+                answer: T | Unknown = await self.ask(
+                    action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
+                )
+            finally:
+                with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+                    _deadline.reset(token)
             if not isinstance(answer, Unknown):
                 return answer
             if deadline.left_s() or not headway.was_made():
@@ -254,8 +268,10 @@ class BucketClient:
 
     @property
     def request_timeout_s(self) -> float:
-        """For one small request."""
-        return min(REQUEST_TIMEOUT_S, max(_LAST_TIMEOUT_S, self.patience_s))
+        """For one small request. Within `until_answered`, it is no longer than that has left."""
+        task, deadline = _deadline.get()
+        left_s = deadline.left_s() if deadline and task is asyncio.current_task() else self.patience_s
+        return min(REQUEST_TIMEOUT_S, max(_LAST_TIMEOUT_S, min(left_s, self.patience_s)))
 
     def _timeout_s(self, action: Action) -> float:
         """It is longer for as long as answers are slow."""

@@ -32,6 +32,7 @@ from bucketlog.environment import Environment, with_python_path
 from bucketlog.errors import InvalidInput
 from bucketlog.tasks import stop
 
+AWAITING_KEYS = "AwaitingKeys"  # the code of a failure that is neither a denial nor evidence against one
 LOOKUP_TIMEOUT_S = 60.0
 LOOKUP_GAP_S = 2.0  # the least time between two look-ups
 
@@ -112,7 +113,7 @@ class Resolver:
         self._shared = _Shared()
         self._taken: _Held | None = None
         self._denied_since, self._compared_at = math.inf, -math.inf
-        self._failure = Unknown(Hint.UNSENT, "still waiting for AWS credentials")
+        self._failure = Unknown(Hint.UNSENT, "still waiting for AWS credentials", code=AWAITING_KEYS)
         self._looked_up_at = self._refresh_at = -math.inf
         self._expires_at = math.inf
         self._lookup: asyncio.Task[None] | None = None

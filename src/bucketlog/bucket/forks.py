@@ -10,6 +10,7 @@ import time
 import weakref
 from contextlib import suppress
 
+FORKED = "This database was opened before a fork. Open it again."
 _LONGEST_WAIT_S = 5.0  # a loop may itself be waiting for the thread that forks
 
 

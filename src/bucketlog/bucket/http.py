@@ -3,6 +3,7 @@
 import asyncio
 import io
 import math
+import os
 import socket
 import sys
 from collections.abc import Callable
@@ -16,6 +17,7 @@ import httptools
 from msgspec import Struct
 
 from bucketlog.bucket.dialer import Dialer
+from bucketlog.bucket.forks import FORKED
 from bucketlog.bucket.interface import SLOWEST_LINK_BYTES_PER_S, WITHHELD, Hint, MaySend, Traffic, Unknown
 
 _SLOW_TRANSFER_S = 1.0
@@ -260,6 +262,7 @@ class Pool:
     def __init__(self, dialer: Dialer, now: Callable[[], float], traffic: Traffic) -> None:
         self.endpoint = dialer.endpoint
         self._dialer = dialer
+        self._pid = os.getpid()
         self._now = now
         self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)), traffic)
         self._idle: dict[Connection, asyncio.TimerHandle] = {}  # oldest first, each with the timer that closes it
@@ -274,6 +277,8 @@ class Pool:
     async def request(
         self, head: bytes, body: bytes, timeout_s: float, may_send: MaySend | None = None
     ) -> Reply | Unknown:
+        if os.getpid() != self._pid:  # on its parent's sockets it could be handed the reply to another's swap
+            return Unknown(Hint.UNSENT, FORKED)
         connection = self._take_idle() or await self._dial(timeout_s)
         if isinstance(connection, Unknown):
             return connection

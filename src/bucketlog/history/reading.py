@@ -13,10 +13,12 @@ from bucketlog.protocol.frames import Frame, Note, Verdict, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.records import Changes, Writes
+from bucketlog.tasks import retrieve_failure, stop
 
 T = TypeVar("T")
 
 _REPLANS = 8
+_UNATTENDED_S = 10.0
 _ROUNDS_PER_TURN = 256
 _NO_WRITES = compress(pack(Writes()))
 
@@ -26,9 +28,39 @@ class Resumable(Generic[T]):
 
     def __init__(self, start: Callable[[], AsyncGenerator[T, None]]) -> None:
         self._start_again, self._batches = start, start()
+        self._was_cut_short = False
+        self._reading: asyncio.Task[T | None] | None = None
+        self._giving_up: asyncio.TimerHandle | None = None
 
     async def next_batch(self) -> T | None:
-        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place."""
+        """None at the end. A call that fails or is cancelled loses nothing: the next goes on from the same place.
+
+        A caller whose every call is shorter than a request would get nowhere, so after the first, its reads outlive it.
+        """
+        try:
+            return await (self._join_read() if self._was_cut_short else self._read_batch())
+        except asyncio.CancelledError:
+            self._was_cut_short = True
+            raise
+
+    async def _join_read(self) -> T | None:
+        if self._giving_up:
+            self._giving_up.cancel()
+        if self._reading and self._reading.cancelling():
+            await asyncio.wait([self._reading])
+        reading = self._reading
+        if reading is None or (reading.done() and (reading.cancelled() or reading.exception())):
+            reading = self._reading = asyncio.create_task(self._read_batch())
+            reading.add_done_callback(retrieve_failure)
+        try:
+            await asyncio.wait([reading])
+        except asyncio.CancelledError:
+            self._giving_up = asyncio.get_running_loop().call_later(_UNATTENDED_S, reading.cancel)
+            raise
+        self._reading = None
+        return reading.result()
+
+    async def _read_batch(self) -> T | None:
         try:
             return await anext(self._batches, None)
         except BaseException:
@@ -36,6 +68,7 @@ class Resumable(Generic[T]):
             raise
 
     async def close(self) -> None:
+        await stop(self._reading)
         await self._batches.aclose()
 
 

@@ -8,6 +8,7 @@ import asyncio
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from traceback import walk_tb
 from typing import Any, Final
 from weakref import WeakKeyDictionary
@@ -21,6 +22,12 @@ _ids_under: WeakKeyDictionary[Node, deque[str]] = WeakKeyDictionary()
 _gatherings: dict[asyncio.Future[Any], None] = {}  # those with ids, until their exceptions have them
 
 
+class _Dropped(str):
+    """The message of a cancellation that took the place of these writes' result."""
+
+    ids: list[str]
+
+
 def tell_cancellers(ids: Sequence[str]) -> None:
     """The current task's writes were cut short. Tell those above it that are being cancelled with it."""
     nodes: list[Node] = [task] if (task := asyncio.current_task()) else []
@@ -31,10 +38,12 @@ def tell_cancellers(ids: Sequence[str]) -> None:
 
 
 def tell_gatherers(ids: Sequence[str]) -> None:
-    """The current task's result is that these are saved. A `gather` or a group that is then cancelled drops it."""
+    """The current task's result is that these are saved. Whoever is cancelled as they await it drops it."""
     for awaiter in _awaiters(task) if (task := asyncio.current_task()) else ():
         if not isinstance(awaiter, asyncio.Task):
             _note(awaiter, ids)
+    if task:
+        _name_if_result_is_dropped(task, ids)
 
 
 def ids_dropped_by(error: BaseException) -> list[str]:
@@ -42,10 +51,9 @@ def ids_dropped_by(error: BaseException) -> list[str]:
     for gathering in _gatherings.copy():  # whoever awaited one wakes before its other callbacks run
         if gathering.done():
             _hand_on(gathering)
-    nodes = passed_through(error)
-    return [
-        id for node in nodes if isinstance(node, asyncio.Future | asyncio.TaskGroup) for id in _ids_under.get(node, ())
-    ]
+    nodes = [node for node in passed_through(error) if isinstance(node, asyncio.Future | asyncio.TaskGroup)]
+    ids = [id for message in error.args if isinstance(message, _Dropped) for id in message.ids]
+    return ids + [id for node in nodes for id in _ids_under.get(node, ())]
 
 
 def passed_through(error: BaseException) -> list[object]:
@@ -62,6 +70,27 @@ def _note(node: Node, ids: Sequence[str]) -> None:
     if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
         _gatherings[node] = None
         node.add_done_callback(_hand_on)
+        _name_if_result_is_dropped(node, _ids_under[node])
+
+
+def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) -> None:
+    """A task that is cancelled between the future's end and its own waking gets a new exception in place of the result.
+
+    Only its message can be chosen, and only at the last moment, so this goes just ahead of each waking.
+    """
+
+    def look_at(awaiter: Any, _: object) -> None:
+        if awaiter._must_cancel and ids and isinstance(text := awaiter._cancel_message or "", str):
+            awaiter._cancel_message = message = _Dropped(text)
+            message.ids = list(ids)
+
+    callbacks = list(getattr(future, "_callbacks", None) or ())
+    for callback, _ in callbacks:
+        future.remove_done_callback(callback)
+    for callback, context in callbacks:
+        if isinstance(awaiter := getattr(callback, "__self__", None), asyncio.Task):
+            future.add_done_callback(partial(look_at, awaiter))
+        future.add_done_callback(callback, context=context)
 
 
 def _hand_on(gathering: asyncio.Future[Any]) -> None:
