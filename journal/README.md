@@ -257,9 +257,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-25](bug-hang-25-stalled-exports.md) | forty stalled exports blocked other calls | fixed |
 | [hang-26](bug-hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
 | [hang-27](bug-hang-27-until-idle-after-a-rewind.md) | `work --until-idle` waits for a delayed job that a rewind has cancelled | fixed |
-| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | root's command leaves files that a service's runner cannot use | partly fixed |
+| [hang-28](bug-hang-28-root-in-a-services-checkout.md) | one user's files shut another out of a checkout | fixed |
 | [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
-| [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | partly fixed |
+| [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
 | [other-03](bug-other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
@@ -312,19 +312,19 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | partly fixed |
 | [fences-04](bug-fences-04-program-of-a-forked-child.md) | a forked child's program is refused after the block has returned | fixed |
 | [fences-05](bug-fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | partly fixed |
-| [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | open |
-| [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | open |
+| [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | fixed |
+| [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | fixed |
 | [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | partly fixed |
 | [fences-09](bug-fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | partly fixed |
 | [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | partly fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
-| [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | open |
+| [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
 | [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
 | [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | fixed |
-| [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | open |
+| [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | fixed |
 | [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |
 | [lead-07](bug-lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
@@ -391,3 +391,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-02](bug-apis-02-no-thread-fails-jobs.md) | a runner at its limit of threads fails jobs that never ran | fixed |
 | [apis-03](bug-apis-03-finished-job-dropped.md) | a brief shortage drops the result of a job that exited 0 | fixed |
 | [ledger-01](bug-ledger-01-outage-fails-job-under-lock.md) | a caller that begins after an outage takes a job's lock | fixed |
+| [admin-01](bug-admin-01-group-loses-job-output.md) | in a group's checkout, a second member's runner loses its jobs' output | fixed |
+| [admin-02](bug-admin-02-group-downloads-folder.md) | one member's interrupted restore shuts the group out | fixed |
+| [admin-03](bug-admin-03-group-cache-keeps-erased-value.md) | an erased value stays in the cache of a shared checkout's other member | fixed |
+| [admin-04](bug-admin-04-chgrp-shuts-out-the-owner.md) | a checkout that is given to a group shuts out its owner | fixed |
+| [apis-01](bug-apis-01-async-database-across-a-fork.md) | an async database that is inherited over a fork calls lost writes saved | fixed |

@@ -1,13 +1,17 @@
 # fences-07: an interrupted async write lands on its signal handler's write
 
-State: open
+State: fixed
 
 Found by: the tester of the fixes to fences, a model.
 
-Showed: An async write that a signal interrupts can land after the handler's own blocking write.
+Showed: An async write that a signal interrupted could land after the handler's own blocking write.
 
-Cause: By reading: `writer/order.py` knows only of an interrupted blocking call.
+Cause: `writer/order.py` knew only of an interrupted blocking call.
 
-No fix has been made. Meanwhile: Write after `asyncio.run` has returned.
+Fix: A blocking write on a thread whose event loop is running first settles the writes that this loop has sent to the
+same checkout. One that is cancelled so, and whose task goes on, is sent again.
 
-Test: none. It is a race among several writers at S3's latency, and has not been staged in a test.
+Cost: A blocking write inside a coroutine takes a round more while async writes of that checkout are under way.
+
+Test: `test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted`, in
+`tests/writer/test_interruptions.py`.

@@ -1,15 +1,16 @@
 # final-02: a key program that fails slowly costs the whole timeout
 
-State: open
+State: fixed
 
 Found by: the tester of the last fixes, a model.
 
-Showed: A `credential_process` that takes over half a second to fail is reported only at the timeout.
+Showed: A `credential_process` that took over half a second to fail was reported only at the timeout.
 
-Cause: By reading: the second try in `bucket/credentials.py` outlasts the first request's wait, and that failure keeps
-the denials from counting as lasting. It came with the fix of local-06.
+Cause: The second try in `bucket/credentials.py` outlasted the first request's wait, and that failure kept the denials
+from counting as lasting. It came with the fix of local-06.
 
-No fix has been made. Meanwhile: Check with `aws sts get-caller-identity`.
+Fix: A wait for keys counts neither for nor against the denials.
 
-Test: `test_a_slow_credential_process_that_fails_is_reported_before_the_timeout`, in `tests/known_issues/`, expected to
-fail.
+Cost: None known.
+
+Test: `test_a_slow_credential_process_that_fails_is_reported_before_the_timeout`, in `tests/cli/test_cli_identity.py`.

@@ -1,13 +1,16 @@
 # last-03: a feed never starts if each read is cut short
 
-State: open
+State: fixed
 
 Found by: a tester of the last fixes, a model.
 
-Showed: `watch(after=N)` never starts if every read of it times out sooner than a round trip.
+Showed: `watch(after=N)` never started if every read of it timed out sooner than a round trip. Nor did `log` or `show`.
 
-Cause: By reading: the feed begins with a request, which each timeout cancels.
+Cause: Each timeout cancelled the request, and the next read began it again.
 
-No fix has been made. Meanwhile: Give the first read a longer timeout.
+Fix: Once a read of a stream has been cut short, later ones run as a task, which the next read joins. It is given up
+after 10 s with no reader.
 
-Test: `test_a_feed_starts_although_each_read_is_cut_short`, in `tests/known_issues/`, expected to fail.
+Cost: A task for each batch of such a stream.
+
+Test: `test_a_stream_gets_on_although_each_read_is_cut_short`, in `tests/api/test_interrupted_reads.py`.

@@ -508,3 +508,40 @@ async def test_a_cancel_that_takes_the_place_of_a_result_names_its_writes_and_no
         caller.uncancel()
         assert str(raised.value) == (message or "")
         assert [(await db.outcome(id)).saved for id in write_ids(raised.value)] == [True] * count
+
+
+@pytest.mark.parametrize("ends", [True, False])
+def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url, tmp_path, monkeypatch, ends):
+    """Once its id has a verdict in the log, no copy of it that is on its way can land."""
+    swap, has_signalled, under_way, decided = Replica.swap, [], [], []
+
+    async def signal_as_it_is_sent(*arguments):
+        if not has_signalled:
+            has_signalled.append(True)
+            signal.raise_signal(signal.SIGUSR1)
+        return await swap(*arguments)
+
+    def stop(*_):
+        under_way.extend(write.id.hex() for each in doubts._locking for write in each.writes)
+        blocking.put("k", "stopped")
+        head = checkout_of(blocking._inner).health.head
+        decided.extend(id.hex() for frame in head.frames for id in frame.ids())
+        if ends:
+            writing[0].cancel()
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            writing.append(asyncio.create_task(db.put("k", "running")))
+            await asyncio.wait(writing)
+            assert ends or writing[0].result()
+
+    bucketlog.init(url, tmp_path)
+    before, writing = signal.signal(signal.SIGUSR1, stop), []
+    try:
+        with bucketlog.open(tmp_path, max_staleness=0) as blocking:
+            monkeypatch.setattr(Replica, "swap", signal_as_it_is_sent)
+            asyncio.run(main())
+            assert under_way and set(under_way) <= set(decided)
+            assert blocking.get("k").value == ("stopped" if ends else "running")
+    finally:
+        signal.signal(signal.SIGUSR1, before)

@@ -94,6 +94,12 @@ class Deadline:
 _deadline: ContextVar[tuple[object, Deadline | None]] = ContextVar("bucketlog_deadline", default=(None, None))
 
 
+def _left_s() -> float:
+    """The most that a try within `until_answered` may wait."""
+    task, deadline = _deadline.get()
+    return max(_LAST_TIMEOUT_S, deadline.left_s()) if deadline and task is asyncio.current_task() else math.inf
+
+
 class Retry:
     """Counts failures in a row. Pauses double, and are jittered, so a fleet that failed together returns apart."""
 
@@ -268,10 +274,8 @@ class BucketClient:
 
     @property
     def request_timeout_s(self) -> float:
-        """For one small request. Within `until_answered`, it is no longer than that has left."""
-        task, deadline = _deadline.get()
-        left_s = deadline.left_s() if deadline and task is asyncio.current_task() else self.patience_s
-        return min(REQUEST_TIMEOUT_S, max(_LAST_TIMEOUT_S, min(left_s, self.patience_s)))
+        """For one small request."""
+        return min(REQUEST_TIMEOUT_S, max(_LAST_TIMEOUT_S, self.patience_s), _left_s())
 
     def _timeout_s(self, action: Action) -> float:
         """It is longer for as long as answers are slow."""
@@ -285,7 +289,7 @@ class BucketClient:
 
     def _tries(self, action: Action, request: Callable[[float], Awaitable[T | Unknown]]) -> OverlappingTries[T]:
         timed = partial(self._timed, action, request)
-        return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s)
+        return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s, _left_s)
 
     async def get(self, key: str, timeout_s: float | None = None) -> Fetched | Unknown:
         """One try at a whole object."""

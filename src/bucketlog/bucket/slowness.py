@@ -71,9 +71,11 @@ class OverlappingTries(Generic[T]):
         traffic: Callable[[], Traffic],
         usual_s: float,
         longest_s: float,
+        left_s: Callable[[], float],
     ) -> None:
         self._request = request
         self._traffic = traffic
+        self._left_s = left_s
         self._usual_s, self._longest_s = usual_s, max(usual_s, longest_s)
         self._has_timed_out = False
         self._open: list[asyncio.Task[T | Unknown]] = []
@@ -87,7 +89,8 @@ class OverlappingTries(Generic[T]):
             self._open.append(asyncio.ensure_future(self._request(self._longest_s)))
         headway = Headway(self._traffic)
         while True:
-            await asyncio.wait(self._open, timeout=self._usual_s, return_when=asyncio.FIRST_COMPLETED)
+            wait_s = min(self._usual_s, self._left_s())
+            await asyncio.wait(self._open, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
             if ended := [each.result() for each in self._open if each.done()]:
                 self._open = [each for each in self._open if not each.done()]
                 return next((reply for reply in ended if not isinstance(reply, Unknown)), ended[0])

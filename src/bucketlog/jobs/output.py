@@ -35,7 +35,7 @@ class Tail(Struct, frozen=True):
 
 async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
     def write() -> None:
-        _folder(checkout).mkdir(mode=0o700, exist_ok=True)
+        _folder(checkout).mkdir(exist_ok=True)
         replace_file(_folder(checkout) / str(generation), _encode(tail), "draft")
 
     await checkout.env.offload(write)

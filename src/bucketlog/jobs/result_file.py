@@ -30,7 +30,7 @@ class ResultFile:
     def prepare(self, id: str) -> None:
         self.remove()  # a recovery may give a generation again
         _folder(self._checkout).mkdir(exist_ok=True)
-        self.folder.mkdir(mode=0o700)
+        self.folder.mkdir()
         (self.folder / _ID).write_bytes(id.encode())
 
     def remove(self) -> None:

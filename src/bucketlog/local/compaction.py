@@ -21,6 +21,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment
+from bucketlog.local.cache_purges import CachePurges
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold
@@ -69,6 +70,7 @@ class Compactor:
         self._files = files
         self._tuning = files.env.tuning
         self._shared = SharedRuns(files.shared)
+        self._cache = CachePurges(files)
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
         self._purge_overdue_at = math.inf
@@ -86,6 +88,7 @@ class Compactor:
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
         can_purge = state.purged_round < state.history_round and now >= self._purge_at
+        can_purge = can_purge or self._cache.is_due(state.purged_round)
         return can_flush or can_sweep or can_purge or self._files.database.needs_rewriting()
 
     def sweep(self) -> None:
@@ -130,6 +133,8 @@ class Compactor:
         """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later call does."""
         files, database = self._files, self._files.database
         state = files.state()
+        if self._cache.is_due(state.purged_round):
+            self._cache.purge(state.purged_round)
         if state.purged_round >= (history_round := state.history_round):
             return
         self._purge_at = files.env.now() + _SWEEP_AGAIN_S
@@ -148,9 +153,7 @@ class Compactor:
             return
         remove_tree(files.folder / DOWNLOADS)
         sweep_workspaces(files.folder, files.env, older_than_s=0)
-        for pool in machine_cache(files.env, files.folder), files.shared.pool:
-            if pool:
-                pool.trim(0)
+        self._cache.purge(history_round)
         while not database.swap(state := files.state(), replace(state, purged_round=history_round)):
             raise_if_stopped(files.closed)
         self._purge_at = 0.0

@@ -11,6 +11,7 @@ import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
 from bucketlog.local.disk import Descriptor, disk_errors, entries, replace_file, sync
+from bucketlog.local.group import hand_group_down
 
 FOLDER_NAME = ".bucketlog"
 WORKSPACE_VARIABLE = "BUCKETLOG_WORKSPACE"  # tells a job its runner's checkout
@@ -55,6 +56,7 @@ def open_folder(
         )
     require_owner(folder)
     keep_private(folder)
+    hand_group_down(folder)
     return folder, membership
 
 
@@ -66,16 +68,19 @@ def shadow_outer_checkout(folder: Path) -> None:
 
 
 def require_owner(folder: Path) -> None:
-    """Even a read makes files. Root may make them anywhere, and the folder's owner could then no longer use it."""
-    with suppress(OSError):  # where root can make no file, it does no harm
-        if os.geteuid() == 0 and (own := folder.stat()).st_uid != 0:
+    """Even a read makes files, and with another user's in it, the folder's owner may no longer be able to use it."""
+    with suppress(OSError):  # whoever can make no file does no harm
+        if (own := folder.stat()).st_uid not in (0, os.geteuid()):
+            hand_group_down(folder)
             probe = Descriptor(path := folder / f".probe-{os.getpid()}", os.O_WRONLY | os.O_CREAT)
             made = os.fstat(probe.number)  # some file systems give every file one owner
             path.unlink(missing_ok=True)
             if made.st_uid != own.st_uid and not (made.st_gid == own.st_gid and made.st_mode & stat.S_IWGRP):
+                other = "have them run `bucketlog status` there" if os.geteuid() else "give root the whole folder"
                 raise DiskError(
-                    f"{folder} belongs to user {own.st_uid}, who could not use the files that root would make there",
-                    advice=f"Run this as that user, with `sudo -u '#{own.st_uid}'`, or give root the whole folder.",
+                    f"{folder} belongs to user {own.st_uid}, who could not use the files that you would make there",
+                    advice=f"Run this as that user, with `sudo -u '#{own.st_uid}'`, or {other}. A shared "
+                    "checkout's folders need the setgid bit, and on a file system without ACLs, a umask of 002.",
                 )
 
 
@@ -133,6 +138,7 @@ def make_folder(folder: Path) -> None:
         if not folder.is_dir():
             folder.parent.mkdir(parents=True, exist_ok=True)
             folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
+        hand_group_down(folder)
         keep_from_git(folder)
 
 

@@ -28,15 +28,16 @@ _FLAGS: Final = os.O_NOFOLLOW | os.O_NONBLOCK
 class PartPool:
     """A folder of verified parts: the machine's, or those of a checkout's unfinished restore."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, mode: int = 0o700) -> None:
         self.folder = folder
+        self._mode = mode
 
     def path_of(self, ref: PartRef) -> Path:
         return self.folder / ref.checksum.hex()
 
     def offer(self, source: Path, ref: PartRef) -> None:
         with suppress(OSError):
-            self.folder.mkdir(mode=0o700, exist_ok=True)
+            self.folder.mkdir(self._mode, exist_ok=True)
             link(source, self.path_of(ref))
 
     def heartbeats(self, name: str) -> int:
@@ -50,7 +51,7 @@ class PartPool:
         """None while another process is doing the work of this name."""
         path = self.folder / f"{name}{_CLAIM}"
         try:
-            self.folder.mkdir(mode=0o700, exist_ok=True)
+            self.folder.mkdir(self._mode, exist_ok=True)
             lock = try_lock(path, create=True)
         except OSError:
             return PoolClaim(path, None)

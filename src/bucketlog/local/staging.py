@@ -45,7 +45,7 @@ class StagedCopy:
         self._digest = total_digest(self.wanted)  # of the parts and runs
         self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
         self._recent: list[Frame] = []
-        self._downloads = PartPool(local.folder / DOWNLOADS)
+        self._downloads = PartPool(local.folder / DOWNLOADS, 0o777)  # the checkout's folder says who may enter
         self._cache = machine_cache(local.env, local.folder) if parts else None
         self._pools = [self._downloads, *([self._cache] if self._cache else [])]
         self.claims = self._pools[-1]  # `adopt` will find what the holder of a claim here downloads

@@ -18,6 +18,7 @@ from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 from bucketlog.writer.awaiters import IDS, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
+from bucketlog.writer.order import blocked_loop
 from bucketlog.writer.pending import Write
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
@@ -203,7 +204,7 @@ class Doubts:
 
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        ids = dict(self._own)
+        ids = dict(self._own) | dict.fromkeys(self.under_way.sent_from(blocked_loop()))
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
@@ -232,6 +233,11 @@ class _UnderWay:
     @property
     def writes(self) -> list[Write]:
         return list(self._slots)
+
+    def sent_from(self, loop: asyncio.AbstractEventLoop | None) -> list[bytes]:
+        """By any of this process's databases of the same checkout. A write that is cancelled in vain is sent again."""
+        twins = [each for each in list(_locking) if each._folder == self._folder] if loop else []
+        return [write.id for each in twins for write in each.writes if write.result.get_loop() is loop and write.id]
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:

@@ -28,16 +28,18 @@ class BlockingCall:
         self._interrupted: BlockingCall | None = None
         self._writing: list[Path] = []  # to these checkouts
         self._held: set[Path] = set()
+        self._blocked_loop: asyncio.AbstractEventLoop | None = None
 
     @contextmanager
     def waited_for(self) -> Iterator[None]:
         outer, self._thread = _call.get(), threading.get_ident()
         self._interrupted = outer if outer and outer._thread == self._thread else None
+        self._blocked_loop = asyncio._get_running_loop()
         try:
             _call.set(self)
             yield
         finally:
-            self._thread = self._interrupted = self.task = None
+            self._thread = self._interrupted = self.task = self._blocked_loop = None
             _call.set(outer)
 
     def _hold_interrupted(self, folder: Path) -> list["BlockingCall"]:
@@ -51,6 +53,11 @@ class BlockingCall:
 
 
 _call: ContextVar[BlockingCall | None] = ContextVar("bucketlog_blocking_call", default=None)
+
+
+def blocked_loop() -> asyncio.AbstractEventLoop | None:
+    """The loop that stands still until this call returns. A signal handler may be about to cancel its tasks."""
+    return call._blocked_loop if (call := _call.get()) else None
 
 
 async def behind_interrupted(client: BucketClient, folder: Path, timeout_s: float) -> None:

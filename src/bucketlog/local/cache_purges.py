@@ -1,0 +1,43 @@
+"""Erases from the machine's cache. Each user of a checkout has their own, which only they can reach."""
+
+import os
+from contextlib import suppress
+
+from xxhash import xxh3_64_hexdigest
+
+from bucketlog.local.disk import add_flag, entries
+from bucketlog.local.files import Files
+from bucketlog.local.machine_cache import machine_cache
+
+
+class CachePurges:
+    """Whoever purges the checkout leaves a flag for their cache, and so tells the others that theirs are due."""
+
+    def __init__(self, files: Files) -> None:
+        self._files = files
+        self._folder = files.folder / "purged"
+        self._done_round = 0
+
+    def is_due(self, purged_round: int) -> bool:
+        if self._done_round < purged_round:
+            with suppress(OSError):
+                flags = [path.name for path in entries(self._folder) if path.name.startswith(f"{purged_round}-")]
+                if flags and self._flag(purged_round) not in flags:
+                    return True
+            self._done_round = purged_round
+        return False
+
+    def purge(self, round: int) -> None:
+        for pool in machine_cache(self._files.env, self._files.folder), self._files.shared.pool:
+            if pool:
+                pool.trim(0)
+        self._done_round = round
+        add_flag(self._folder, self._flag(round))
+        with suppress(OSError, ValueError):
+            for path in entries(self._folder):
+                if int(path.name.partition("-")[0]) < round:
+                    path.unlink()
+
+    def _flag(self, round: int) -> str:
+        cache = os.fsencode(f"{os.geteuid()}:{self._files.env.cache_folder()}")
+        return f"{round}-{xxh3_64_hexdigest(cache)}"
