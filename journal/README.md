@@ -396,3 +396,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [admin-03](bug-admin-03-group-cache-keeps-erased-value.md) | an erased value stays in the cache of a shared checkout's other member | fixed |
 | [admin-04](bug-admin-04-chgrp-shuts-out-the-owner.md) | a checkout that is given to a group shuts out its owner | fixed |
 | [apis-01](bug-apis-01-async-database-across-a-fork.md) | an async database that is inherited over a fork calls lost writes saved | fixed |
+| [apis-08](bug-apis-08-credential-script-outlasts-timeout.md) | a hung credential script holds up the exit | fixed |
+| [apis-09](bug-apis-09-enum-names.md) | an enum's member as a name takes another lease | fixed |
+| [ledger-03](bug-ledger-03-timeouts-overrun-when-puts-hang.md) | a large write takes minutes when only reads are answered | fixed |

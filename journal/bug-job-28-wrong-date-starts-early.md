@@ -4,19 +4,22 @@ State: fixed
 
 Found by: the `record` and `suspects` testers, which are models.
 
-Showed: A runner that started while the bucket's date was a day ahead ran delayed jobs and slots hours early.
+Showed: A runner that started while the bucket's date was a day ahead ran delayed jobs and slots hours early. While it
+was behind, the retries and delays that the runner set were as much too short.
 
 Cause: `bucket/timekeeping.py` accepted a date that was steady for 30 s, even against both the machine and the log.
+`jobs/attempt.py` dated a retry or a result's delay by the bucket alone.
 
 Fix: A new runner that disagrees with the bucket reads the log's times. If they end nearer to its own date, it warns,
-and starts work by its own date for half of the difference, up to an hour. Retries and the delays of results were mended
-earlier.
+and starts work by its own date for half of the difference, up to an hour. Until the date is proven it counts delays
+from the later of the two, since one that is dated too late is put right.
 
 Cost: A runner whose own date is behind, by about as long as the store has been silent, starts slots and delays late for
 that long.
 
-Test: `test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_slot` and
-`test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end`, in `tests/jobs/test_job_clocks.py`.
+Test: `test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_slot`,
+`test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end` and
+`test_a_new_runners_doubt_of_the_date_moves_no_delay_that_it_sets`, in `tests/jobs/test_job_clocks.py`.
 
 Limit: If the log ended long before the machine's date too, it sides with neither, and the bucket is believed after 30
 s. To wait there as well would hold up every schedule of a quiet store whose runner has a wrong date.

@@ -1,6 +1,7 @@
 """An open process lends its keys only to a command that would get the same."""
 
 import json
+import os
 import sys
 import time
 
@@ -61,3 +62,15 @@ def test_a_slow_credential_process_that_fails_is_reported_before_the_timeout(cli
     began_at = time.monotonic()
     cli("get", "k", "--timeout", "60", code=Unavailable.exit_code)
     assert time.monotonic() - began_at < 50
+
+
+def test_a_credential_script_whose_tool_hangs_does_not_hold_up_the_exit(cli, tmp_path, monkeypatch):
+    os.mkfifo(answer := tmp_path / "answer")
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = sh -c 'cat {answer} 2>/dev/null; true'\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    with open(answer, "r+b", buffering=0):  # which keeps the tool waiting
+        command = cli.start("get", "k", "--timeout", "2")
+        assert command.wait(50) == Unavailable.exit_code
+    command.communicate()

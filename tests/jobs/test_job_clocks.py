@@ -407,3 +407,22 @@ async def test_a_retry_from_a_machine_that_is_ahead_keeps_the_delay(world):
     ahead = await world.start("ahead", follow=False)
     await ahead.run(ahead.db.jobs.retry("j"))
     assert (await ahead.db.jobs.show("j")).due_at == job.due_at
+
+
+@pytest.mark.parametrize(("machine_s", "bucket_s"), [(0, -MONTH_S), (0, MONTH_S), (MONTH_S, 0), (-MONTH_S, 0)])
+@virtual
+async def test_a_new_runners_doubt_of_the_date_moves_no_delay_that_it_sets(world, starts, machine_s, bucket_s):
+    async def fails_once(job):
+        await starts.run(job)
+        if job.id == "first":
+            return {"submit": [{"name": "job", "id": "later", "delay": 300}]}
+        assert job.id == "later" or job.attempt > 1
+
+    me = await world.start("me", follow=False)
+    await me.db.commit(submit=[{"name": "job", "id": id} for id in ("first", "failing")])
+    world.machine("a").clock.wall_error_s = machine_s
+    spell = asyncio.create_task(wrong_dates(world, bucket_s, 5))
+    await start_runner(world, "a", {"job": JobDefinition(function=fails_once, retries=1, backoff=300)})
+    await spell
+    await until(lambda: len(starts) == 4, 400)
+    assert all(300 <= start[2] - starts[0][2] < 340 for start in starts[2:])

@@ -1,6 +1,7 @@
 """The ledger against a model, under random moves that are planned on one view and judged on a later one."""
 
 import itertools
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
@@ -32,7 +33,7 @@ class Records(dict):
 
     @property
     def position(self):
-        return SimpleNamespace(commit=self.commit)
+        return SimpleNamespace(commit=self.commit, time=math.inf)
 
     def scan(self, start, end):
         return iter(sorted((key, *entry) for key, entry in self.items() if start <= key < end))

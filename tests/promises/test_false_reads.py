@@ -1,6 +1,7 @@
 """Repeating a bad read does not make it evidence: of damage, of absence, or of a listing's end."""
 
 import asyncio
+import os
 from contextlib import suppress
 
 import pytest
@@ -218,3 +219,13 @@ async def test_a_slow_download_that_keeps_failing_is_given_up():
         with pytest.raises(Unavailable):
             async with asyncio.timeout(600):
                 await old.db.sync()
+
+
+@virtual
+async def test_a_large_write_is_given_up_in_time_if_only_reads_are_answered():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False, timeout=6)
+        world.bucket.inject("hang", "PUT")
+        with pytest.raises(Unavailable):
+            async with asyncio.timeout(35):
+                await a.db.put("k", os.urandom(1_500_000).hex())

@@ -129,7 +129,7 @@ class AsyncJobLedger:
         from bucketlog.jobs import ledger, model
 
         checkout = self._database._checkout
-        model.require_id(id)
+        id = model.require_id(id)
         entry = await checkout.read(lambda view: ledger.load(view, id), max_staleness)
         return entry.show(checkout.client.time()) if entry else None
 
@@ -164,7 +164,7 @@ class AsyncJobLedger:
         from bucketlog.jobs import manage, model, output
 
         checkout = self._database._checkout
-        model.require_id(id)
+        id = model.require_id(id)
 
         def plan(view: LocalView) -> Request | None:
             return manage.changing(view, manage.delete, [id], checkout.client.clock.latest())
@@ -265,7 +265,7 @@ class AsyncJobLedger:
         from bucketlog.jobs.manage import changing
 
         checkout = self._database._checkout
-        model.require_id(id)
+        id = model.require_id(id)
 
         now = checkout.client.clock.latest
         with naming_writes():

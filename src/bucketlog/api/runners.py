@@ -31,7 +31,7 @@ class AsyncRunners:
         from bucketlog.jobs.roll_call import draining, to_drain
 
         checkout = self._database._checkout
-        require_label(name, "runner's name", MAX_ID_BYTES)
+        name = require_label(name, "runner's name", MAX_ID_BYTES)
         await checkout.settle_doubts()
         if runners := await checkout.read(lambda view: to_drain(view, name), 0):
             await checkout.commit(draining(runners, checkout.client.clock.latest()), ambient_fences(checkout))

@@ -59,7 +59,8 @@ class AsyncScheduleBook:
         from bucketlog.jobs.model import require_label
         from bucketlog.jobs.schedule_changes import change
 
-        message = f"pause schedule {require_label(name, 'job name')}"
+        name = require_label(name, "job name")
+        message = f"pause schedule {name}"
         changes = await change(self._database._checkout, lambda plan: plan.switching(name, "paused"), message, dry_run)
         return next(iter(changes), None)
 
@@ -68,6 +69,7 @@ class AsyncScheduleBook:
         from bucketlog.jobs.model import require_label
         from bucketlog.jobs.schedule_changes import change
 
-        message = f"resume schedule {require_label(name, 'job name')}"
+        name = require_label(name, "job name")
+        message = f"resume schedule {name}"
         changes = await change(self._database._checkout, lambda plan: plan.switching(name, "active"), message, dry_run)
         return next(iter(changes), None)

@@ -16,6 +16,7 @@ from bucketlog.bucket.credentials import AWAITING_KEYS
 from bucketlog.bucket.interface import (
     CREATE,
     SLOWEST_LINK_BYTES_PER_S,
+    WHATEVER,
     Bucket,
     Deleted,
     Fetched,
@@ -30,6 +31,7 @@ from bucketlog.bucket.slowness import Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -358,7 +360,7 @@ class BucketClient:
     ) -> T:
         """A proxy may take in a body at once and pass it on slowly, which looks like silence.
 
-        So the timeout grows to what the slowest link needs, past all patience while the bucket answers otherwise.
+        So the timeout grows to what the slowest link needs, past all patience while the bucket takes small writes.
         """
         timeout_s, has_grown = 0.0, False
         put = partial(self.bucket.put, key, body, replaces=replaces)
@@ -370,7 +372,7 @@ class BucketClient:
         async def attempt() -> T | Unknown:
             nonlocal timeout_s, has_grown
             sending = self._timed(Action.WRITE, lambda s: put(timeout_s=s), timeout_s)
-            reply = await (self._while_answering(key, sending) if expected_s > REQUEST_TIMEOUT_S else sending)
+            reply = await (self._while_answering(sending) if expected_s > REQUEST_TIMEOUT_S else sending)
             if has_grown := isinstance(reply, Unknown) and reply.is_timeout and timeout_s < longest_s():
                 timeout_s = min(longest_s(), _UPLOAD_TIMEOUT_FACTOR * timeout_s)
             return await judge(reply)
@@ -381,16 +383,21 @@ class BucketClient:
                 try:
                     return await self.until_answered(Action.WRITE, f"upload {self.bucket.url}/{key}", attempt)
                 except Unavailable:
-                    if not has_grown or isinstance(await self.look_up(key), Unknown):
+                    if not has_grown or isinstance(await self._try_small_write(), Unknown):
                         raise
 
-    async def _while_answering(self, key: str, upload: Awaitable[T]) -> T:
+    async def _try_small_write(self) -> Unknown | None:
+        """None if the server answers it, even with a refusal. One whose disk has stalled may still answer reads."""
+        reply = await self.bucket.put(SPOT_CHECK, b"probe", replaces=WHATEVER, timeout_s=self._timeout_s(Action.LIST))
+        return reply if isinstance(reply, Unknown) and not 400 <= reply.status < 500 else None
+
+    async def _while_answering(self, upload: Awaitable[T]) -> T:
         """An upload that is expected to be silent for long must not hide an outage."""
         task, headway = asyncio.ensure_future(upload), self.headway()
         try:
             while not (await asyncio.wait([task], timeout=self.patience_s))[0]:
                 if not headway.was_made():
-                    await self.until_answered(Action.LIST, f"reach {self.bucket.url}", partial(self.look_up, key))
+                    await self.until_answered(Action.WRITE, f"write to {self.bucket.url}", self._try_small_write)
             return task.result()
         finally:
             await stop(task)

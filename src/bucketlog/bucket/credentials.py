@@ -34,6 +34,7 @@ from bucketlog.tasks import stop
 
 AWAITING_KEYS = "AwaitingKeys"  # the code of a failure that is neither a denial nor evidence against one
 LOOKUP_TIMEOUT_S = 60.0
+_READ_STEP_S = 0.2
 LOOKUP_GAP_S = 2.0  # the least time between two look-ups
 
 _LEAST_RECALLED_LIFE_S = 300.0
@@ -291,10 +292,20 @@ class Resolver:
         child = contextvars.Context().run(  # an empty one, so that it is handed none of the caller's leases
             lambda: subprocess.Popen(command, env=environ, stdin=stdin, stdout=subprocess.PIPE, stderr=stderr)
         )
+        is_wanted = True
+
+        def read() -> bytes:
+            """In steps, since what a killed script has started may keep the pipe open."""
+            for _ in range(round(LOOKUP_TIMEOUT_S / _READ_STEP_S)):
+                with suppress(subprocess.TimeoutExpired):
+                    return child.communicate(timeout=_READ_STEP_S)[0] if is_wanted else b""
+            raise subprocess.TimeoutExpired(command[0], LOOKUP_TIMEOUT_S)
+
         with child:
             try:
-                output, _ = await self._env.offload(lambda: child.communicate(timeout=LOOKUP_TIMEOUT_S))
+                output = await self._env.offload(read)
             finally:
+                is_wanted = False
                 child.kill()
         if child.returncode:
             raise subprocess.CalledProcessError(child.returncode, command[0])

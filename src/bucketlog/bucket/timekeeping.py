@@ -148,6 +148,10 @@ class Timekeeper:
         """What jobs are dated by. Unlike `time`, it does not follow a jump that this machine contradicts."""
         return self.earliest() if self.is_settled else self.time() - _ROUNDING_S
 
+    def present_at_latest(self) -> float:
+        """What a runner counts a delay from. One that is dated too late is put right, but not one too early."""
+        return self.present() if self.is_proven else self.latest() - _ROUNDING_S
+
     def earliest(self) -> float:
         """It is no earlier than this, unless the log disputes it."""
         dated, since_s = min(self._candidates()), self._env.now() - self._stamp_heard_at

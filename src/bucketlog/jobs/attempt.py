@@ -432,13 +432,13 @@ class LiveAttempt:
                 is_output_shared=self._is_output_shared,
             )
             stored, (saved, jobs) = (
-                self._after(job.stored, attempt, now),
+                self._after(job.stored, attempt),
                 result if result and not is_cancelled else (Request(), {}),
             )
             view = await submit.view_for(self._checkout, jobs, None) if jobs else job.view
             edit = HoldsEdit(view, self._checkout.client.clock.latest())
             edit.assume(self.id, ledger.transition(job.entry, stored, ""), board.may_have_ties(self.id, view))
-            submit.add_to(edit, view, jobs)
+            submit.add_to(edit, view, submit.dated_by_runner(self._checkout, jobs))
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
             holds = edit.request(admits=next(plans) == 0)
             require_commit_size(len(holds.writes.keys), holds.writes.size())
@@ -448,7 +448,7 @@ class LiveAttempt:
         taken = custody.claim.attempt("lost", None, error="Its lease ended, and the job is no longer this runner's.")
         return next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
 
-    def _after(self, stored: JobRecord, attempt: Attempt, now: float) -> JobRecord:
+    def _after(self, stored: JobRecord, attempt: Attempt) -> JobRecord:
         definition, kept_from = self._definition, self._checkout.client.clock.latest()
         if attempt.outcome in ("lost", "stopped", "cancelled"):
             is_spared = self._ending.was_signalled and definition.attempts > 1  # one means that it never starts twice
@@ -460,8 +460,8 @@ class LiveAttempt:
         elif (failures := stored.count("failed", "timeout")) > definition.retries:
             move = Move.FAIL
         else:
-            delay_s = definition.retry_delay_s(failures)  # another runner's dates may be rounded the other way
-            move, stored = Move.HAND_BACK, stored.delayed(now, delay_s and delay_s + submit.CLOCK_LAG_S)
+            delay_s = definition.retry_delay_s(failures)
+            move, stored = Move.HAND_BACK, submit.delayed_by_runner(self._checkout, stored, delay_s)
         return stored.moved(move, kept_from, definition.keep_days, is_claimed=True)
 
     async def _hand_back(self) -> None:

@@ -142,9 +142,10 @@ class WorkReport(Struct):
 
 def require_label(text: Any, what: str, max_bytes: int = MAX_NAME_BYTES) -> str:
     """Names and ids go into keys, environment variables and terminals."""
-    if not encode_text(text, what, max_bytes) or _CONTROL_CHARACTER.search(text):
+    label = encode_text(text, what, max_bytes).decode()  # `str` would give an enum's name, and not its text
+    if not label or _CONTROL_CHARACTER.search(label):
         raise InvalidInput(f"A {what} must not be empty or hold control characters, as {text!r} does.")
-    return str(text)
+    return label
 
 
 def require_id(id: Any) -> str:

@@ -36,7 +36,7 @@ MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
 _CLOCK_CHECK_S: Final = 1.0
-CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
+_CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
 
 NewJobs = dict[str, JobRecord]
 
@@ -138,6 +138,20 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     return True
 
 
+def delayed_by_runner(checkout: Checkout, job: JobRecord, delay_s: float) -> JobRecord:
+    """A completion cannot wait to learn the time, as a submission does."""
+    clock = checkout.client.clock
+    return (
+        job.delayed(clock.present_at_latest(), _CLOCK_LAG_S + delay_s) if delay_s else job.delayed(clock.present(), 0)
+    )
+
+
+def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:
+    """A result's jobs, with their delays counted from its completion."""
+    delays = {id: job.due_at - job.submitted_at - _CLOCK_LAG_S for id, job in jobs.items() if job.due_at}
+    return jobs | {id: delayed_by_runner(checkout, jobs[id], delay_s) for id, delay_s in delays.items()}
+
+
 async def learn_time(checkout: Checkout) -> None:
     """Return once something bears the bucket's date out: this machine, a second reply and the log, or time."""
     clock, left_s = checkout.client.clock, checkout.env.patience(SETTLE_S + checkout.timeout_s)
@@ -196,7 +210,7 @@ def _new_job(submission: Any, now: float) -> JobRecord:
         encode_args(submission.get("args")),
         queue=None if queue is None else require_label(queue, "queue"),
         priority=priority,
-        due_at=round(now + CLOCK_LAG_S + delay, 3) if delay else None,
+        due_at=round(now + _CLOCK_LAG_S + delay, 3) if delay else None,
         after=_dependencies(submission.get("after", ())),
         when=when,
     )
@@ -205,8 +219,8 @@ def _new_job(submission: Any, now: float) -> JobRecord:
 def _dependencies(after: Any) -> list[str]:
     if isinstance(after, str | bytes | Mapping) or not isinstance(after, Iterable):
         raise InvalidInput('`after` must be a list of ids, such as ["build-17"].')
-    ids = list(islice(after, MAX_DEPENDENCIES + 1))
-    if len(ids) > MAX_DEPENDENCIES or sum(len(require_id(id).encode()) for id in ids) > _MAX_AFTER_BYTES:
+    ids = list(map(require_id, islice(after, MAX_DEPENDENCIES + 1)))
+    if len(ids) > MAX_DEPENDENCIES or sum(len(id.encode()) for id in ids) > _MAX_AFTER_BYTES:
         raise InvalidInput(
             f"A job waits for at most {MAX_DEPENDENCIES:,} others, whose ids have at most {_MAX_AFTER_BYTES:,} bytes. "
             "Put a job between that waits for some of them."

@@ -79,9 +79,9 @@ _decode = msgspec.json.Decoder(Grant).decode
 
 
 def user_lease(text: object) -> str:
-    if not encode_text(text, "lease name", MAX_NAME_BYTES):
+    if not (name := encode_text(text, "lease name", MAX_NAME_BYTES)):
         raise InvalidInput("A lease name must not be empty.")
-    return f"{USER_LEASES}{text}"
+    return USER_LEASES + name.decode()
 
 
 def job_lease(id: str) -> str:
