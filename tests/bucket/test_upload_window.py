@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Hint, Page, Stored, Traffic, Unknown
+from bucketlog.bucket.interface import Hint, Stored, Traffic, Unknown
+from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog.tasks import in_lanes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.environment import VirtualEnvironment
@@ -22,10 +23,9 @@ class ProxiedLink:
     def __init__(self, bytes_per_s):
         self.traffic, self.sent, self._bytes_per_s, self._free_at = Traffic(), 0, bytes_per_s, 0
 
-    async def list(self, prefix, timeout_s):
-        return Page([], None)
-
     async def put(self, key, body, replaces, timeout_s):
+        if key == SPOT_CHECK:  # a few bytes, on a connection of their own
+            return Stored("etag")
         self.sent += 1
         self._free_at = max(self._free_at, true_time()) + len(body) / self._bytes_per_s
         await asyncio.sleep(min(timeout_s, takes_s := self._free_at - true_time() + 0.2))

@@ -10,6 +10,7 @@ from contextlib import aclosing, suppress
 from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
+from weakref import ref
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.credentials import AWAITING_KEYS
@@ -93,13 +94,14 @@ class Deadline:
 
 
 # With the task that set it, since those that it starts inherit it and may outlive it.
-_deadline: ContextVar[tuple[object, Deadline | None]] = ContextVar("bucketlog_deadline", default=(None, None))
+_deadline: ContextVar[tuple[ref[object], Deadline] | None] = ContextVar("bucketlog_deadline", default=None)
 
 
 def _left_s() -> float:
     """The most that a try within `until_answered` may wait."""
-    task, deadline = _deadline.get()
-    return max(_LAST_TIMEOUT_S, deadline.left_s()) if deadline and task is asyncio.current_task() else math.inf
+    if (found := _deadline.get()) is None or found[0]() is not asyncio.current_task():
+        return math.inf
+    return max(_LAST_TIMEOUT_S, found[1].left_s())
 
 
 class Retry:
@@ -258,7 +260,7 @@ class BucketClient:
         headway = self.headway()
         while True:
             deadline = Deadline(self.env, self.patience_s)
-            token = _deadline.set((asyncio.current_task(), deadline))
+            token = _deadline.set((ref(asyncio.current_task()), deadline))
             try:
                 answer: T | Unknown = await self.ask(
                     action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
