@@ -1,6 +1,5 @@
 """Open bugs in following the log, and in the checkout's folder."""
 
-
 from lease_stage import take
 from open_bugs import expect, open_bug
 from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write

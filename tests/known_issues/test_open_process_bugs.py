@@ -1,4 +1,0 @@
-"""Open bugs that take real processes, signals or users."""
-
-
-
