@@ -399,3 +399,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-08](bug-apis-08-credential-script-outlasts-timeout.md) | a hung credential script holds up the exit | fixed |
 | [apis-09](bug-apis-09-enum-names.md) | an enum's member as a name takes another lease | fixed |
 | [ledger-03](bug-ledger-03-timeouts-overrun-when-puts-hang.md) | a large write takes minutes when only reads are answered | fixed |
+| [admin-09](bug-admin-09-seaweedfs-lists-a-deleted-head.md) | on SeaweedFS, `recover` cannot mend a deleted `head` that is still listed | fixed |
+| [admin-10](bug-admin-10-rollback-past-a-move.md) | after a rollback to before a `move`, `recover` leaves two live stores | fixed |
+| [admin-12](bug-admin-12-dry-run-changes-the-checkout.md) | `recover --dry-run` can leave its checkout diverged | fixed |

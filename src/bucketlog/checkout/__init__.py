@@ -9,6 +9,8 @@ from bucketlog.local.folder import kept_copies as kept_copies
 from bucketlog.replica.budget import Polling as Polling
 from bucketlog.replica.budget import share_of_polls as share_of_polls
 from bucketlog.replica.bulletin import Interest as Interest
+from bucketlog.replica.departures import note_departure as note_departure
+from bucketlog.replica.departures import places_before as places_before
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.replica.residence import anchored_at as anchored_at
 from bucketlog.replica.residence import describe_copy as describe_copy

@@ -120,7 +120,7 @@ class Checkout:
         self.require_write_access = self._access.require
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
-        self.relocate = replica.relocate
+        self.relocate, self.clone_copy = replica.relocate, local.clone
         self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
         self.restore_salvaged = partial(restore, client, local, confirmation=None)
 

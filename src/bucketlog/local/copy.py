@@ -279,20 +279,28 @@ class LocalCopy:
     def keep(self) -> Path:
         """Slow. Make a second checkout, which shares this one's tables and is named by its position."""
         draft = self.files.new_table_set()  # which is swept after a crash
+        position = self.clone(draft.path / "copy" / FOLDER_NAME, is_exact=False)
+        return keep_checkout(self.folder, draft.path / "copy", f"{position.commit}-{position.chain[:4].hex()}")
+
+    def clone(self, folder: Path, *, is_exact: bool) -> Position:
+        """Slow. The new copy shares this one's tables. An exact one also has its recent rounds and its stamps."""
 
         def build(state: CopyState) -> Position:
             tables, tail = self.files.tables(state), Rounds.joined(self.files.tail(state.base, state.position))
-            make_folder(twins_folder := draft.path / "copy" / FOLDER_NAME)
-            with closing(Files(twins_folder, self.env)) as files:
+            make_folder(folder)
+            with closing(Files(folder, self.env)) as files:
                 parts, runs = files.new_table_set().seal(tables.parts), files.new_table_set().seal(tables.runs)
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
+                if is_exact:
+                    recent = self._held_frames(state.position.round - self.env.tuning.kept_rounds, state.position)
+                    frames = [frame for frame in recent if frame.round <= state.base.round] + tail.frames
+                    twin, tail = replace(state, parts=parts, runs=runs), Rounds(frames, tail.attachments)
                 files.database.create()
                 files.database.swap(None, twin, tail)
                 files.database.make_durable()
             return state.position
 
-        position = self.files.consistently(build)
-        return keep_checkout(self.folder, draft.path / "copy", f"{position.commit}-{position.chain[:4].hex()}")
+        return self.files.consistently(build)
 
     def disk_bytes(self) -> int:
         """Counts a file once however many links it has, here or in the machine's cache."""

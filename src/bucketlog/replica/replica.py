@@ -22,6 +22,7 @@ from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
+from bucketlog.replica.departures import note_departure
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.residence import Residence, find_moved, original_of, recall_whereabouts
 from bucketlog.replica.rounds import list_rounds
@@ -226,6 +227,7 @@ class Replica:
         self._client.note_failure("read head", Unknown(Hint.FAILED, str(closed)))
         if isinstance(moved := await find_moved(self._client.bucket, closed, self._env), Unknown):
             return moved
+        note_departure(self._local.folder, self._env, self._client.bucket.url, moved.url)
         await self.relocate(moved)
         return await self._read_whole()
 

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry, logger
-from bucketlog.bucket.interface import CREATE, WHATEVER
+from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Listed, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import (
     Checkout,
@@ -18,6 +18,7 @@ from bucketlog.checkout import (
     naming_writes,
     new_home,
     not_home,
+    note_departure,
     note_whereabouts,
     original_of,
 )
@@ -28,7 +29,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import backup_head
+from bucketlog.protocol.places import Home, backup_head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -41,6 +42,7 @@ from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
+from bucketlog.resets.stand_in import stand_in_for
 from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
@@ -73,8 +75,11 @@ async def recover(
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
-    async with aclosing(checkout.client.at(checkout.bucket.url)) as origin:
-        recovery = _Recovery(checkout, origin, to, discard, pruned_outputs)
+    async with (
+        stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
+        aclosing(checkout.client.at(checkout.bucket.url)) as origin,
+    ):
+        recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
 
@@ -104,7 +109,7 @@ class _Recovery:
 
     async def survey_here(self) -> Standing:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
-        found = (place := await look_at(self._client, self._origin, remembered)).found
+        found = (place := await self._look_here(remembered)).found
         if found.forward:
             advice = (
                 f"`bucketlog sync` follows it. If it is lost there, run `bucketlog recover --to {found.forward.url}`."
@@ -122,9 +127,28 @@ class _Recovery:
         if found.head:
             await self._require_unhealthy(found.head)
             await self._require_own_home()
+        if reopened := await self._predecessors.reopened():
+            raise NotLive(
+                f"The store had left {reopened[0]}, which takes writes again, so nothing was changed",
+                advice=f"Add `--to {bucket.url}`, which closes it.",
+            )
         await self._take([place])
         self._require_not_left([place])
         return found
+
+    async def _look_here(self, remembered: Home | None) -> Place:
+        client = self._client
+        try:
+            return await look_at(client, self._origin, remembered)
+        except Unavailable as error:  # SeaweedFS can go on listing a `head` that is deleted
+            reply = await client.get(names.HEAD)
+            is_missing = isinstance(reply, Unknown) and reply.hint is Hint.MISSING
+            if not (is_missing and isinstance(await client.look_up(names.HEAD), Listed)):
+                raise
+            if not self._may_discard:
+                raise unread(error) from error
+        # Creating it tests this guess.
+        return Place(self._origin, client.bucket.url, Standing(CREATE), await original_of(client, remembered))
 
     async def survey_elsewhere(self, to: BucketClient, force: bool) -> Standing:
         """It leaves the checkout's client at the new place."""
@@ -230,6 +254,8 @@ class _Recovery:
             write.decide(frame.decision_on(id))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
+                for closed in self._to_close:
+                    note_departure(checkout.folder, env, closed.url, client.bucket.url)
                 if self._is_elsewhere:
                     await checkout.relocate(client.bucket.at(client.bucket.url))
                 with suppress(Error):  # any later command finishes it
@@ -318,6 +344,10 @@ class _Recovery:
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
             + f" History starts again, and is kept for {spell_span(self._history_s())}."
             + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
+            + "".join(
+                f" {url}, which it had left, did not answer: keep writers away."
+                for url in self._predecessors.left_unread
+            )
             + " It goes on in format 2, which older releases cannot use." * self._was_old_format
         )
         return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True)

@@ -6,7 +6,7 @@ from contextlib import aclosing, suppress
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout, original_of, recall_whereabouts
+from bucketlog.checkout import Checkout, original_of, places_before, recall_whereabouts
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
@@ -78,6 +78,7 @@ class Predecessors:
         self.places: list[Place] = []  # other than the new one
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
         self.unread: list[str] = []  # those of them that gave no answer
+        self.left_unread: list[str] = []  # places that the store has left, and that gave no answer
         self.has_met_target = False
 
     async def visit(self, target: Place) -> None:
@@ -90,6 +91,21 @@ class Predecessors:
         if place and not (place.found.head or place.found.forward or self._remembered):
             self.unchecked.append(f"the original, if {own.url} was a copy (this checkout never noted which it was)")
         await self._go_on_from(target, self._to.bucket.endpoint)
+        for url in await self.reopened():
+            await self._visit(url, own.endpoint)
+
+    async def reopened(self) -> list[str]:
+        """The places that the store has left, and that take its writes again."""
+        own, found = self._origin.bucket, []
+        for url in places_before(self._checkout.folder, own.url):
+            if (url, own.endpoint) not in self._seen:
+                try:
+                    async with aclosing(self._origin.at(url)) as client:
+                        place = await look_at(client, self._origin)
+                    found += [url] * (place.is_live and place.found.store_id == self._checkout.store_id)
+                except Unavailable:  # its bucket may be long gone
+                    self.left_unread.append(url)
+        return found
 
     async def _visit(self, url: str, endpoint: str, after: int = -1, remembered: Home | None = None) -> None:
         if (url, endpoint) in self._seen:
