@@ -402,3 +402,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [admin-09](bug-admin-09-seaweedfs-lists-a-deleted-head.md) | on SeaweedFS, `recover` cannot mend a deleted `head` that is still listed | fixed |
 | [admin-10](bug-admin-10-rollback-past-a-move.md) | after a rollback to before a `move`, `recover` leaves two live stores | fixed |
 | [admin-12](bug-admin-12-dry-run-changes-the-checkout.md) | `recover --dry-run` can leave its checkout diverged | fixed |
+| [admin-11](bug-admin-11-advice-drops-the-endpoint.md) | an interrupted move to another server advises a command that moves nothing | fixed |
+| [apis-12](bug-apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | fixed |
+| [apis-13](bug-apis-13-private-ca-on-python-313.md) | on Python 3.13 a private authority that botocore trusts is refused | fixed |
+| [known-02](bug-known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |

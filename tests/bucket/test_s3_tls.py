@@ -173,3 +173,17 @@ async def test_a_python_that_trusts_nobody_takes_botocores_authorities(secure, c
     monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: ssl.DefaultVerifyPaths(*[None] * 6))
     monkeypatch.setattr(host, "_botocore_bundle", lambda: certificate[0])
     assert (await secure()[0].get("k", **WAIT)).body == b"hello"
+
+
+async def test_a_chosen_authority_need_not_state_its_key_usage(serve, open_bucket, tmp_path):
+    """Python 3.13 asks for that by default, and botocore does not."""
+    new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+    for command in (
+        f"{new} -subj /CN=authority -out ca.pem -keyout ca.key",
+        f"{new} -subj /CN=server -out server.pem -keyout server.key -CA ca.pem -CAkey ca.key"
+        " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+    ):
+        subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    server = serve(OK, certificate=(str(tmp_path / "server.pem"), str(tmp_path / "server.key")))
+    variables = {**KEYS, "AWS_ENDPOINT_URL": server.endpoint, "AWS_CA_BUNDLE": str(tmp_path / "ca.pem")}
+    assert (await open_bucket("s3://b/p", variables).get("k", **WAIT)).body == b"hello"

@@ -170,3 +170,19 @@ async def test_a_recovery_from_a_backup_drops_the_output_of_a_job_that_was_delet
         world.bucket.delete("head")
         await recover_to(a, target)
         assert deleted and kept and outputs(world.bucket.place(target)).keys() == kept
+
+
+@pytest.mark.parametrize("errand", ["backup", "move"])
+@pytest.mark.parametrize("kind", ["false_end", "garbled_key"])
+@virtual
+async def test_no_copy_is_called_whole_while_every_listing_hides_an_output(kind, errand):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await run_job(world, "one")
+        world.bucket.inject(kind, "LIST", "output/")
+        with pytest.raises(Unavailable, match="leaves out"):
+            await getattr(a.db, errand)(NEW)
+        assert open_places(world) == [HOME]
+        world.bucket.heal()
+        await getattr(a.db, errand)(NEW)
+        assert outputs(world.bucket.place(NEW)) == outputs(world.bucket) != {}

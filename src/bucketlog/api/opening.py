@@ -162,7 +162,7 @@ async def recover_async(
     from bucketlog.jobs.output import pruned_in
     from bucketlog.resets.recovery import recover
 
-    require_message(message)
+    message = require_message(message)
     if to is None and (force or endpoint is not None or profile is not None):
         raise InvalidInput(
             "An endpoint, a profile and force are for a recovery at another place. Give --to URL, or to=."

@@ -166,7 +166,7 @@ class Transaction:
     async def _request(self, message: str) -> Request:
         writes = Writes(list(self._writes), list(self._writes.values()))
         documents.require_commit_size(len(writes.keys) + len(self._expect), writes.size())
-        documents.require_message(message)
+        message = documents.require_message(message)
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
         request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
         if not self._jobs:

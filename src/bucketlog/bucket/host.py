@@ -126,7 +126,9 @@ def tls_context(ca_bundle: str | None, ca_folder: str | None) -> ssl.SSLContext:
     except OSError as error:
         raise InvalidInput(f"Cannot load certificates from {ca_bundle} ({error}). Check AWS_CA_BUNDLE.") from None
     is_chosen = ca_bundle or ca_folder or {"SSL_CERT_FILE", "SSL_CERT_DIR"} & os.environ.keys()
-    if not is_chosen and not context.cert_store_stats()["x509_ca"]:  # as on python.org's builds for macOS
+    if is_chosen:  # as botocore does, whatever Python's default: a private authority often lacks some extensions
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    elif not context.cert_store_stats()["x509_ca"]:  # as on python.org's builds for macOS
         context.load_verify_locations(_botocore_bundle())
     return context
 

@@ -26,6 +26,7 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
+from bucketlog.copies.unlisted import require_listed, shared_outputs
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, Unavailable
 from bucketlog.jobs.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
@@ -154,9 +155,11 @@ class Copier:
                 raise
             logger.warning("%s. The backup does without it. If the server has lost it, delete it.", error.problem)
 
-    async def copy_outputs(self, prefixes: Iterable[str] = (names.OUTPUTS,)) -> None:
+    async def copy_outputs(self, prefixes: Iterable[str] | None = None) -> None:
         self.outputs_commit = self._checkout.position.commit
-        listed = await list_outputs(self._source, prefixes)
+        shared = await shared_outputs(self._checkout) if prefixes is None else []
+        listed = await list_outputs(self._source, (names.OUTPUTS,) if prefixes is None else prefixes)
+        await require_listed(self._source, shared, listed)
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         self._sound.update(await sound_outputs(self._to, there))
         lacking = [entry for key, entry in listed.items() if key not in self._sound]

@@ -152,7 +152,7 @@ class _Mover:
                 raise
             raise Unfinished(
                 f"The move has not finished, and the store may take no writes until it does. {error.problem}",
-                advice=f"Run `bucketlog move {to.bucket.url}` again.",
+                advice=f"Run {forward_between(self._old.bucket, to.bucket, 0).again}.",
             ) from error
         await _shed_handover(self._old, opening.round)
         if to.bucket.endpoint == self._old.bucket.endpoint:

@@ -70,9 +70,25 @@ class Descriptor:
             os.close(number)
 
 
+class _ExclusiveLock(Descriptor):
+    """Closing is not enough to end it: a child that was forked meanwhile has a copy."""
+
+    __slots__ = ("_taker",)
+
+    def __init__(self, path: Path, flags: int) -> None:
+        self._taker = os.getpid()
+        super().__init__(path, flags)
+
+    def close(self) -> None:
+        if self.number >= 0 and self._taker == os.getpid():
+            with suppress(OSError):
+                fcntl.flock(self.number, fcntl.LOCK_UN)
+        super().close()
+
+
 def try_lock(path: Path, *, shared: bool = False, create: bool = False) -> Descriptor | None:
     """Held until the descriptor closes. It never waits, since the holder may be stopped."""
-    descriptor = Descriptor(path, os.O_RDONLY | (os.O_CREAT if create else 0))
+    descriptor = (Descriptor if shared else _ExclusiveLock)(path, os.O_RDONLY | (os.O_CREAT if create else 0))
     try:
         fcntl.flock(descriptor.number, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -125,7 +125,7 @@ def build_request(
     adds, patches = _amounts(add), [(encode_key(key), encode_patch(key, fields)) for key, fields in patch.items()]
     if adds or patches or (put and deleted):
         _require_distinct(writes.keys + [key for key, _ in adds + patches])
-    require_message(message)
+    message = require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
     request = Request(writes, expect=expectations, adds=adds, message=message, patches=patches, prefixes=prefixes)
     request.at_least, request.at_most = _amounts(at_least), _amounts(at_most)
@@ -169,8 +169,9 @@ def is_number(value: object) -> TypeGuard[float]:
     return isinstance(value, int | float) and not isinstance(value, bool)
 
 
-def require_message(message: object) -> None:
-    encode_text(message, "message", MAX_MESSAGE_BYTES)
+def require_message(message: object) -> str:
+    """As a plain `str`, since no subclass can be stored."""
+    return encode_text(message, "message", MAX_MESSAGE_BYTES).decode()
 
 
 def require_limit(limit: object) -> None:

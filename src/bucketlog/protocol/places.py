@@ -31,7 +31,12 @@ class Forward(Struct, frozen=True, array_like=True):
     round: int  # it is live there once that place is past this round
 
     def __str__(self) -> str:
-        return f"the store is moving to {self.url}; if that was interrupted, run `bucketlog move {self.url}` again"
+        return f"the store is moving to {self.url}; if that was interrupted, run {self.again}"
+
+    @property
+    def again(self) -> str:
+        server = ", with its --endpoint or --profile" if self.endpoint is not None else ""
+        return f"`bucketlog move {self.url}` again{server}"
 
 
 class Handover(Struct, frozen=True, array_like=True):

@@ -1,5 +1,7 @@
 """`backup`, `move` and `recover`."""
 
+import shlex
+from argparse import Namespace
 from functools import partial
 
 from bucketlog.api.database import checkout_of
@@ -38,7 +40,7 @@ async def move(session: Session) -> None:
             f"This copies the store to {url} and closes {checkout_of(db).bucket.url}. Every checkout needs access to "
             "the new place. If that is on another server, they stop until they join it.",
         )
-        session.advice = f"Run `bucketlog move {url}` again: the store may take no writes until it has finished."
+        session.advice = f"Run `{_again(args, 'move', url)}` again: the store may take no writes until it has finished."
         with session.console.progress("copying") as progress:
             moved = await db.move(
                 url, endpoint=args.endpoint, profile=args.profile, message=args.message, progress=progress
@@ -67,7 +69,8 @@ async def recover(session: Session) -> None:
             return
         session.require_consent("Recover", plan.finding)
         discard |= plan.abandoned_commit is not None  # they have been told, and have agreed
-    session.advice = "You can run `bucketlog recover` again: it refuses if the store is healthy."
+    again = _again(args, "recover", *(["--to", args.to] if args.to else []), *["--force"] * args.force)
+    session.advice = f"You can run `{again}` again: it refuses if the store is healthy."
     done = await run(discard=discard)
     if args.yes:  # nobody has been told yet what may be lost
         session.console.note(done.finding)
@@ -76,3 +79,9 @@ async def recover(session: Session) -> None:
         f"Recovered from commit {done.from_commit}, as commit {done.commit} of lineage {done.lineage}.",
         *([f"The head that it replaced is kept in the bucket as {done.replaced_head}."] if done.replaced_head else []),
     )
+
+
+def _again(args: Namespace, *words: str) -> str:
+    """The command with its server: without that it would go to another place."""
+    server = {"--endpoint": args.endpoint, "--profile": args.profile}
+    return shlex.join(["bucketlog", *words, *(word for pair in server.items() if pair[1] for word in pair)])

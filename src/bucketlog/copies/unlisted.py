@@ -1,0 +1,32 @@
+"""A listing has no checksum, so the ledger is asked whether it left out any job's output."""
+
+from collections.abc import Collection
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Fetched
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Unavailable
+from bucketlog.history.outputs import END
+from bucketlog.jobs.listing import entries, read_whole_ledger
+from bucketlog.jobs.output import prefix_of
+from bucketlog.tasks import in_lanes
+
+
+async def shared_outputs(checkout: Checkout) -> list[str]:
+    """The last object of each. Ask before listing, so that all had been uploaded by then."""
+
+    def find(view: LocalView) -> list[str]:
+        attempts = ((job.id, attempt) for job in entries(view, "") for attempt in job.stored.attempts)
+        return [prefix_of(id, attempt.generation) + END for id, attempt in attempts if attempt.is_output_shared]
+
+    return await read_whole_ledger(checkout, find, None)
+
+
+async def require_listed(client: BucketClient, shared: list[str], listed: Collection[str]) -> None:
+    """One that cannot be read either has been deleted."""
+
+    async def look_for(key: str) -> None:
+        if isinstance(await client.get(key), Fetched):
+            raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
+
+    await in_lanes([key for key in shared if key not in listed], look_for)
