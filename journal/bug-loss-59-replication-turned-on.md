@@ -14,7 +14,8 @@ the last second, and otherwise one byte of it is read first. So a replica is not
 versioning, so a swap whose reply has a version id is confirmed only after another such read.
 
 Cost: On servers other than Amazon S3, one more round trip for a swap after a second's quiet, and on a versioned bucket
-one more for every swap. `BUCKETLOG_REPLICATION` turns both off. A 304 is still believed, so a quiet reader at a replica
-is refused only when `head` next changes there.
+one more for every swap. A 304 is checked in the same way, since a quiet reader at a replica was otherwise called current
+until `head` next changed there. That is up to one more GET a second for each process that polls, and a second's delay in
+noticing. `BUCKETLOG_REPLICATION` turns all of these off.
 
 Test: `tests/bucket/test_s3_new_replication.py`, with two real sites.

@@ -1,5 +1,7 @@
 """Small stores in which every upkeep threshold is soon reached."""
 
+import asyncio
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -46,6 +48,24 @@ UNASKED = replace(
 
 def head_of(world):
     return HeadBytes(world.bucket.read("head")).whole()
+
+
+def spares_in(bucket):
+    """Only a spare is named for a chain."""
+
+    def is_spare(key):
+        with suppress(ValueError):
+            return bytes.fromhex(key[-16:]) in bucket.read(key)
+
+    return [key for key in bucket.keys("lineages/") if "/segments/" in key and is_spare(key)]
+
+
+async def lose_spares(world):
+    """So that the newest rounds are only in `head`."""
+    await asyncio.sleep(0.2)
+    for place in world.bucket.places.values():
+        for key in spares_in(place):
+            place.delete(key)
 
 
 async def records(db):

@@ -120,10 +120,20 @@ async def test_no_swap_goes_to_a_replica_on_the_word_of_a_304(scripted):
     bucket, server = scripted(site := Site(), env := Stopped())
     await bucket.get("head", timeout_s=60)
     site.mark, env.at = "REPLICA", 5
-    assert await bucket.get("head", unless_etag='"old"', timeout_s=60) == NotModified()
+    assert (await bucket.get("head", unless_etag='"old"', timeout_s=60)).code == "Replicated"
     answer = await bucket.put("head", b"y", replaces='"old"', timeout_s=60)
     assert (answer.hint, answer.code) == (Hint.UNSENT, "Replicated")
     assert "PUT" not in [request.method for request in server.requests]
+
+
+async def test_a_quiet_reader_looks_for_the_mark_once_a_second(scripted):
+    bucket, server = scripted(site := Site(), env := Stopped())
+    await bucket.get("head", timeout_s=60)
+    for env.at in 0.4, 0.8, 1.2, 1.6, 2.0:
+        assert await bucket.get("head", unless_etag='"old"', timeout_s=60) == NotModified()
+    assert len(server.requests) == 7
+    site.mark, env.at = "REPLICA", 2.4
+    assert (await bucket.get("head", unless_etag='"old"', timeout_s=60)).code == "Replicated"
 
 
 @pytest.mark.parametrize(("version", "methods"), [(None, "GET PUT PUT"), ("1", "GET PUT GET PUT GET")])

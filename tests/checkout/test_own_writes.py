@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, recover
+from upkeep_helpers import ON_REQUEST, fill, lose_spares, recover
 
 from bucketlog import DiskError, Diverged, HistoryGone, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
@@ -178,6 +178,7 @@ async def test_a_wait_for_a_commit_that_a_recovery_left_out_fails(is_waiting):
             await world.start("c", follow=False),
         )
         lost = (await a.db.put("k", "new")).commit
+        await lose_spares(world)
         world.bucket.delete("head")
         waiting = c.spawn(c.db.sync(to=lost)) if is_waiting else c.db.sync(to=lost)
         recovered = (await recover(b)).commit

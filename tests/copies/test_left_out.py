@@ -5,7 +5,7 @@ import random
 
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, records
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Conflict, Diverged, Error, Unavailable
 from bucketlog.protocol import names
@@ -23,6 +23,7 @@ async def forked(world, ours, theirs):
     await a.db.put("shared", 1)
     earlier = dict(world.bucket.objects)
     await fill(a.db, ours, prefix="ours")
+    await lose_spares(world)
     world.bucket.objects = earlier
     await asyncio.sleep(2)
     await fill(b.db, theirs, prefix="theirs")
@@ -484,6 +485,7 @@ async def test_a_head_that_comes_back_after_a_recovery_keeps_its_commits(key):
         await b.db.put("shared", 1)
         await a.db.put(key, 2)
         lost = world.bucket.read("head")
+        await lose_spares(world)
         world.bucket.delete("head")
         await recover_to(b, None)
         world.bucket.write("head", lost)
@@ -500,6 +502,7 @@ async def test_a_later_lineage_is_not_taken_for_an_ancestor():
         world.bucket.objects.clear()
         await recover_to(a, None)
         await a.db.put("saved", 1)
+        await lose_spares(world)
         world.bucket.delete("head")
         await recover_to(b, None)
         with pytest.raises(Diverged):

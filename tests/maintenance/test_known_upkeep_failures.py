@@ -16,6 +16,7 @@ from upkeep_helpers import (
     kept_records,
     records,
     recover,
+    spares_in,
 )
 
 from bucketlog import Conflict, Corrupt, Diverged, JoinRefused, NotRestored, OutcomeUnknown, Unavailable
@@ -185,7 +186,8 @@ async def test_wal3_collectors_delete_nothing_unless_their_floor_is_committed(fa
         world.bucket.heal()
         await b.db.verify(bucket=True)
         await a.db.gc(keep_history=0)
-        assert len(world.bucket.keys("lineages/")) < 8
+        spares = [key for key in spares_in(world.bucket) if names.named_from(key, head_of(world).index.floor)]
+        assert len(world.bucket.keys("lineages/")) - len(spares) < 8
         assert await joined_records(world) == await records(a.db)
 
 

@@ -60,6 +60,7 @@ async def test_recover_takes_the_remains_of_a_damaged_segment_only_from_its_true
 async def test_recover_does_not_replace_a_sound_head_that_it_cannot_read(kind):
     with World(tuning=ON_REQUEST) as world:
         _, old = await behind(world)
+        await asyncio.sleep(1)  # for the last write's spare
         stored = dict(world.bucket.objects)
         world.bucket.inject(kind, "GET", "head")
         with pytest.raises(Unavailable):

@@ -86,6 +86,7 @@ async def test_another_stores_checkout_is_refused_until_it_is_set_aside():
         a = await store_with_commits(world, 3)
         world.bucket = VirtualBucket(1)
         await (await world.start("b")).db.put("theirs", 1)
+        await asyncio.sleep(1)  # for its spare
         node, objects, files = a.machine.new_node(), dict(world.bucket.objects), records_on_disk(a.machine.path)
         with pytest.raises(JoinRefused, match=r"another store.*export.*set-aside"):
             await node.join()

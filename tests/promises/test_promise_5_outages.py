@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from upkeep_helpers import head_of
 
 from bucketlog import NotRestored, Unavailable
 from bucketlog.tuning import Tuning
@@ -39,7 +40,7 @@ async def test_wal_g_a_failed_fetch_is_not_the_end_of_the_log(fault):
         a = await world.start("a", follow=False)
         for n in range(1, 101):
             await a.db.put("k", n)
-        segments = [key for key in world.bucket.keys("lineages/") if "/segments/" in key]
+        segments = [segment.key for segment in head_of(world).index.segments]
         failing = world.bucket.inject(fault, "GET", segments[len(segments) * 6 // 10])
         b = world.machine("b").new_node()
         with pytest.raises(Unavailable):

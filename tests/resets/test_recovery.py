@@ -3,7 +3,17 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, records, recover
+from upkeep_helpers import (
+    ON_REQUEST,
+    bulk_import,
+    fill,
+    head_of,
+    joined_records,
+    kept_records,
+    lose_spares,
+    records,
+    recover,
+)
 
 from bucketlog import Conflict, Corrupt, Diverged, HistoryGone, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.history.events import LineageChanged
@@ -68,6 +78,7 @@ async def test_a_recovery_takes_later_commits_from_the_bucket_and_others_keep_wh
         sealed = head_of(world).index.segments[-1].last_commit
         held = await records(ahead.db)
         expected = {key: await ahead.db.get_at(key, sealed) for key in held}
+        await lose_spares(world)
         world.bucket.delete("head")
         done = await recover(old)
         assert done.from_commit == done.salvaged_commits == sealed > 20
@@ -216,6 +227,7 @@ async def test_verify_finds_any_harmed_object_and_its_advice_mends_the_bucket(fo
         await a.db.snapshot()
         await fill(a.db, 10)
         assert (await a.db.verify(bucket=True)).objects > 5
+        await lose_spares(world)
         key = next(key for key in world.bucket.keys("lineages/") if f"/{folder}/" in key)
         data = world.bucket.read(key)
         world.bucket.delete(key)

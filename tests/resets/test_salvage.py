@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, records, recover
+from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, lose_spares, records, recover
 
 import bucketlog
 from bucketlog_lab.simulation import virtual
@@ -45,6 +45,7 @@ async def test_a_damaged_round_ends_the_salvage_and_the_report_names_what_lies_b
         a, old = await world.start("a", follow=False), await world.start("old", follow=False)
         await a.db.gc(keep_history=86400, remember=True)
         await fill(a.db, 5)
+        await lose_spares(world)
         [frame] = [frame for frame in head_of(world).frames if frame.commit == 4]
         flip(world, "head", world.bucket.read("head").index(frame.data) + frame.size - 3)
         with pytest.raises(bucketlog.Diverged, match="holds commits up to 6"):

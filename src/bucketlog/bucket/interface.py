@@ -100,6 +100,7 @@ class Bucket(Protocol):
 
     url: str
     traffic: Traffic
+    may_swap_twice: bool  # unless its replies show a server that is known never to accept two swaps of one version
 
     def address(self) -> str:
         """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""

@@ -57,6 +57,7 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
+_EXACT_SERVERS = b"AmazonS3", b"bucketlog-lab"  # they refuse `If-Match` for a missing key
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -80,6 +81,7 @@ class S3Bucket:
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
         self.traffic = Traffic()
+        self.may_swap_twice = True
         self.traits = TraitSource(self)
 
     @property
@@ -136,7 +138,11 @@ class S3Bucket:
                 self._replication.note_read(key, found.etag, reply)
             return found
 
-        return await self._request("GET", key, {}, headers, b"", timeout_s, read)
+        answer = await self._request("GET", key, {}, headers, b"", timeout_s, read)
+        if isinstance(answer, NotModified):
+            look = await self._look_for_mark(key, unless_etag or "", timeout_s)
+            return answer if look is None else look
+        return answer
 
     async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
         asking = {"x-amz-checksum-mode": "ENABLED"}  # a reply to a range has none
@@ -259,6 +265,8 @@ class S3Bucket:
         answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *resolved, key_path)
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
             self._resolver.accepted()
+        if not isinstance(answer, Unknown):
+            self.may_swap_twice = reply.headers.get(b"server") not in _EXACT_SERVERS
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer

@@ -36,6 +36,11 @@ def new_object(folder: Folder | Literal["heads"], began: Position, random: Rando
     return f"{LINEAGES}{began.lineage.hex()}/{folder}/{began.round:015d}-{random.randbytes(8).hex()}"
 
 
+def spare(lineage: bytes, round: int, chain: bytes) -> str:
+    """Like a segment's name, so that every release collects it, and recovers from it."""
+    return f"{LINEAGES}{lineage.hex()}/segments/{round:015d}-{chain[:8].hex()}"
+
+
 def outline_of(segment: str) -> str:
     return segment + ".outline"
 

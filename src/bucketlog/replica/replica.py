@@ -27,6 +27,7 @@ from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.residence import Residence, find_moved, original_of, recall_whereabouts
 from bucketlog.replica.rounds import list_rounds
 from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Signal
 
@@ -48,6 +49,7 @@ class Replica:
         self.catch_up = CatchUp(client, local, self.objects)
         self.requests = HeadRequests(client)
         self.residence = Residence(client, local.folder)
+        self.spares = Spares(client, store_id)
         self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
         self.known = Known()
         self.is_joining = False  # there may be no copy yet, and it is to be restored
@@ -132,6 +134,7 @@ class Replica:
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
             return reply
+        await self.spares.after_swap(head, reply.etag)
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
         self._see(found, reply.etag)
         self.known = replace(self.known, swapped_round=frame.round)

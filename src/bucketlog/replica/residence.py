@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, Unknown
@@ -18,6 +19,7 @@ from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, kind_of
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, Forward, Home
+from bucketlog.replica.clones import is_another_server
 
 _OPENING_WAIT_S = 4.0
 _NOTICE_S = 2.0
@@ -93,6 +95,8 @@ class Whereabouts(Struct, frozen=True):
     endpoint: str
     is_home: bool
     home: Home | None = None  # as `head` named it
+    came_from: str | None = None  # the endpoint at which it last knew the store, until this one is shown to be the same
+    is_clone: bool = False  # this one was shown not to be
 
     def home_for(self, bucket: Bucket) -> Home | None:
         """Under the name by which this checkout reached it."""
@@ -103,10 +107,22 @@ class Whereabouts(Struct, frozen=True):
 
 async def note_whereabouts(client: BucketClient, folder: Path, home: Home | None) -> bool:
     """Whether the client's place is the home that its `head` names. The checkout remembers both."""
+    return (await _note_whereabouts(client, folder, home)).is_home
+
+
+async def _note_whereabouts(client: BucketClient, folder: Path, home: Home | None) -> Whereabouts:
     found = Whereabouts(client.bucket.url, client.bucket.endpoint, not await original_of(client, home), home)
+    if (known := recall_whereabouts(folder)) and home and known.home == home and found.endpoint != home.endpoint:
+        came_from = known.endpoint if known.is_home and known.came_from is None else known.came_from
+        if came_from != found.endpoint:
+            found = replace(found, came_from=came_from, is_clone=known.is_clone and known.endpoint == found.endpoint)
+    _remember(client, folder, found)
+    return found
+
+
+def _remember(client: BucketClient, folder: Path, found: Whereabouts) -> None:
     with suppress(OSError):
         replace_file(folder / _NOTE, json.encode(found), str(client.env.process_id()))
-    return found.is_home
 
 
 def recall_whereabouts(folder: Path) -> Whereabouts | None:
@@ -135,7 +151,8 @@ class Residence:
             return
         async with self._examining:
             bucket, known = self._client.bucket, recall_whereabouts(self._folder)
-            if known and known.is_home and (known.url, known.endpoint) == (bucket.url, bucket.endpoint):
+            is_settled = known and known.is_home and known.came_from is None
+            if known and is_settled and (known.url, known.endpoint) == (bucket.url, bucket.endpoint):
                 self._approved, self._home = bucket, known.home
             elif self._approved is not bucket:
                 try:
@@ -148,10 +165,24 @@ class Residence:
         bucket, home = self._client.bucket, index.home
         if self._approved is bucket and home == self._home:
             return
-        if not await note_whereabouts(self._client, self._folder, home) and home:
-            self._approved = None
+        found = await _note_whereabouts(self._client, self._folder, home)
+        self._approved = None
+        if home and not found.is_home:
             raise not_home(bucket, home)
+        if found.came_from is not None:
+            await self._require_no_clone(found, found.came_from)
         self._approved, self._home = bucket, home
+
+    async def _require_no_clone(self, found: Whereabouts, came_from: str) -> None:
+        is_clone = await is_another_server(self._client, came_from)
+        if is_clone or (is_clone is None and found.is_clone):
+            _remember(self._client, self._folder, replace(found, is_clone=True))
+            raise NotLive(
+                f"{found.url} on {found.endpoint} is a clone of the store on {came_from}, "
+                "so it takes no write, lease or job. Nothing was written",
+                advice=f"Work in the original. If that is shut off for good, remove {self._folder / _NOTE}.",
+            )
+        _remember(self._client, self._folder, replace(found, came_from=None, is_clone=False))
 
     async def notice(self, home: Home | None) -> None:
         """A checkout that only reads must know the home too, or it could not recover the store. No read waits long."""

@@ -91,6 +91,7 @@ class Writer:
             await self._children.close()
             await self._listening.close()
             await self.rounds.builder.close()
+            await self._replica.spares.close()
 
     def _start(self) -> None:
         self._work.set()
@@ -256,7 +257,7 @@ class Writer:
     async def _swap(self, swap: Swap) -> None:
         if (head := (known := self._replica.known).head) is None:
             return
-        await self.rounds.prepare(head, swap.may_be_last)
+        await self.rounds.prepare(head, known.etag, swap.may_be_last)
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []

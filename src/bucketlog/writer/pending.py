@@ -135,6 +135,13 @@ class PendingWrites:
             for write in writes:
                 write.read(frame)
 
+    async def _secure(self, frame: Frame) -> None:
+        """Only the newest round can lack its spare: see `Spares`."""
+        known = self._replica.known
+        if self._replica.spares.is_needed_for(frame) and known.header and known.header.position.chain == frame.chain:
+            if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id)), None):
+                await self._replica.spares.secure(frame, seen.lineage if frame.is_reset else frame.lineage, known.etag)
+
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position."""
         behind: list[Write] = []
@@ -145,6 +152,7 @@ class PendingWrites:
             try:
                 async with aclosing(self._log.rounds(after, min(through.round, oldest.exposed_through))) as batches:
                     async for frames in batches:
+                        await self._secure(frames[-1])
                         self._decide(frames)
             except HistoryGone as error:
                 cause = error

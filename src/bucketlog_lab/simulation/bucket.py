@@ -87,6 +87,7 @@ class VirtualBucket:
         self.downlinks: dict[str, Downlink] = {}  # by machine
         self.page_keys = 1000
         self.denies_missing = False  # as S3 does under a narrow policy
+        self.is_like_minio = False  # it ignores `If-Match` for a missing key, and is not trusted as S3 is
         self.has_md5_etags = True  # under KMS they are not
         self.has_checksums = True  # besides the ETags, as S3 has
         self.clock_error_s = 0.0
@@ -198,6 +199,7 @@ class BucketClient:
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
+        self.may_swap_twice = bucket.is_like_minio
         self.traffic = Traffic()
         self._bucket = bucket
         self._clock_offset_s: float | None = None
@@ -249,9 +251,9 @@ class BucketClient:
                 if found is not None and fault != "ignore_if_none_match":
                     return _PRECONDITION_FAILED
             elif replaces != WHATEVER and fault != "ignore_if_match":
-                if found is None:
+                if found is None and not self._bucket.is_like_minio:
                     return REFUSALS["missing"]
-                if found.etag != replaces:
+                if found and found.etag != replaces:
                     return _PRECONDITION_FAILED
             self._bucket.write(key, bytes(body))
             return Stored(self._bucket.objects[key].etag)

@@ -1,0 +1,153 @@
+"""Keeps a spare of each round outside `head`: a segment that no index names, and that a recovery finds by listing.
+
+Some servers can accept two swaps of one version. MinIO does if `head` is deleted between them. There a round's spare
+is named for the round before, so only one successor can have it, and it is *secured* before any write of that round is
+reported or another round is built on it. On other servers nothing waits for a spare but the end of its process.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, Retry, logger
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.errors import Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.segments import encode_segment
+from bucketlog.replica.reader import HEAD_TIMEOUT_S
+from bucketlog.tasks import stop
+
+_START_BYTES = 64  # of a segment, which reach past its first frame's chain
+_UPLOAD_TRIES = 4
+_PARTING_WAIT_S = 2.0
+
+
+class Spares:
+    def __init__(self, client: BucketClient, store_id: bytes) -> None:
+        self._client = client
+        self._store_id = store_id
+        self._secured = b""  # the chain of the last round that was
+        self._spared_through = 0
+        self._unspared: Head | None = None
+        self._upload: asyncio.Task[None] | None = None
+
+    async def after_swap(self, head: Head, etag: str) -> None:
+        """Raises `Unavailable` unless the round may be reported."""
+        if not self._client.bucket.may_swap_twice:
+            self._unspared = head
+            if self._upload is None or self._upload.done():
+                self._upload = asyncio.create_task(self._upload_unspared())
+            return
+        looking = asyncio.create_task(self._get(names.ANCHOR))
+        try:
+            await self._secure(head.frames[-1], _lineage_before(head), etag, is_own=True)
+            if isinstance(anchor := await looking, Unknown) and anchor.may_be_missing:
+                await self._require_not_emptied(head)
+        finally:
+            await stop(looking)
+
+    async def before_swap(self, head: Head, etag: str) -> None:
+        """Whoever made its last round may have died before securing it."""
+        if head.frames:
+            await self.secure(head.frames[-1], _lineage_before(head), etag)
+
+    def is_needed_for(self, frame: Frame) -> bool:
+        return self._client.bucket.may_swap_twice and frame.chain != self._secured
+
+    async def secure(self, frame: Frame, lineage_before: bytes, etag: str) -> None:
+        """For the last round of the `head` with that ETag. Raises `Unavailable` unless it is secured."""
+        if self.is_needed_for(frame):
+            await self._secure(frame, lineage_before, etag, is_own=False)
+
+    async def close(self) -> None:
+        try:
+            if self._upload and not self._upload.done():
+                await asyncio.wait([self._upload], timeout=_PARTING_WAIT_S)
+        finally:
+            await stop(self._upload)
+
+    async def _upload_unspared(self) -> None:
+        """With the unsealed rounds of other processes, which may have been killed before they could."""
+        retry = Retry(self._client.env)
+        while (head := self._unspared) and retry.failures < _UPLOAD_TRIES:
+            at, self._unspared = head.position, None
+            after = max(self._spared_through, head.index.snapshots[-1].position.round)  # an erasure may be under way
+            if frames := [frame for frame in head.unsealed() if frame.round > after]:
+                reply = await self._put(names.spare(at.lineage, at.round, at.chain), frames)
+                if isinstance(reply, Unknown) and reply.status != 412:  # which means that an earlier try landed
+                    self._unspared = self._unspared or head
+                    await retry.pause()
+                else:
+                    self._spared_through = at.round
+                    retry.reset()
+
+    async def _secure(self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool) -> None:
+        key, is_absent = names.spare(lineage_before, frame.round, frame.previous), is_own
+
+        async def attempt() -> bool | Unknown:
+            """False if the spare seems to be another round's."""
+            nonlocal is_absent
+            if not is_absent:
+                if not isinstance(found := await self._get(key), Unknown):
+                    return frame.chain in found.body
+                if not found.may_be_missing:
+                    return found
+            if isinstance(stored := await self._put(key, [frame]), Stored):
+                return True
+            was_guessed, is_absent = is_absent, False
+            return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
+
+        is_ours = await self._client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=0.3)
+        if not is_ours and await self._has_rival(key, frame):
+            await self._condemn(frame, etag)
+            raise Unavailable(
+                f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or put "
+                "back, so `head` may lack saved writes",
+                advice="Run `bucketlog recover`, which finds them.",
+            )
+        self._secured = frame.chain
+
+    async def _has_rival(self, key: str, frame: Frame) -> bool:
+        """A spare that has rotted, or has just been collected, must not stop the log."""
+        with suppress(DamagedObject, Missing):
+            frames = await self._client.read(
+                key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._store_id, data))
+            )
+            return frames[0].previous == frame.previous and frames[0].chain != frame.chain
+        return False
+
+    async def _condemn(self, frame: Frame, etag: str) -> None:
+        """Readers would take that `head` for the log, and a recovery would call the store healthy."""
+        logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
+        notice = f"bucketlog: round {frame.round} ({frame.chain.hex()}) had a rival. Run `bucketlog recover`.\n"
+        with suppress(Unavailable):  # the next writer tries again
+            await self._client.swap(names.HEAD, notice.encode(), etag)
+
+    async def _require_not_emptied(self, head: Head) -> None:
+        """The spares may have been deleted along with `head`, and all else."""
+        client, index = self._client, head.index
+        needed = index.snapshots[-1].key or next((segment.key for segment in index.segments), "")
+        if needed and not await client.listed(names.ANCHOR) and not await client.listed(needed):
+            raise Unavailable(
+                f"The objects of {client.bucket.url} have been deleted, all but `head`",
+                advice="To bring the store back, delete `head` too, and run `bucketlog recover`.",
+            )
+
+    async def _get(self, key: str) -> Fetched | Unknown:
+        reply = await self._client.bucket.get(key, length=_START_BYTES, timeout_s=self._timeout_s())
+        return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
+
+    async def _put(self, key: str, frames: list[Frame]) -> Stored | Unknown:
+        body = encode_segment(key, self._store_id, frames)[1]
+        return await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=self._timeout_s())
+
+    def _timeout_s(self) -> float:
+        return max(HEAD_TIMEOUT_S, 3 * self._client.latency_s)
+
+
+def _lineage_before(head: Head) -> bytes:
+    """A rewind's round has a new lineage, which a rival of it would not."""
+    fork = head.index.lineages[-1].fork
+    return fork.lineage if fork and fork.round == head.position.round - 1 else head.position.lineage

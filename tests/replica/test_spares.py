@@ -1,0 +1,190 @@
+"""Saved writes outlive `head`, even on a server that accepts two swaps of one version."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
+
+from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog.protocol.encoding import Kind, unwrap_first
+from bucketlog.protocol.frames import decode_frames
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+either_server = pytest.mark.parametrize("is_like_minio", [False, True])
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        yield world
+
+
+async def start(world, names):
+    return [await world.start(name, follow=False, timeout=10) for name in names]
+
+
+@either_server
+@pytest.mark.parametrize("ending", ["closes", "stays open"])
+@virtual
+async def test_saved_writes_outlive_head_and_their_checkout(world, is_like_minio, ending):
+    world.bucket.is_like_minio = is_like_minio
+    a, b = await start(world, "ab")
+    await a.run(fill(a.db, 50))
+    await (a.run(a.db.close()) if ending == "closes" else asyncio.sleep(0.1))
+    world.bucket.delete("head")
+    await recover(b)
+    assert len(await joined_records(world)) == 50
+
+
+@virtual
+async def test_the_next_writer_makes_up_for_a_spare_that_never_came(world):
+    world.bucket.is_like_minio = False
+    a, b, c = await start(world, "abc")
+    world.bucket.inject("hang", "PUT", "lineages/", client="a")
+    await a.run(a.db.put("first", 1))
+    await a.run(a.db.close())
+    await b.run(b.db.put("second", 2))
+    await b.run(b.db.close())
+    world.bucket.delete("head")
+    await recover(c)
+    assert list(await joined_records(world)) == ["first", "second"]
+
+
+@virtual
+async def test_on_minio_no_write_is_reported_before_its_round_has_a_spare(world):
+    a, b = await start(world, "ab")
+    world.bucket.inject("internal", "PUT", "lineages/")
+    for node in a, b:
+        with pytest.raises((OutcomeUnknown, Unavailable)):
+            await node.run(node.db.put(node.name, 1))
+    assert head_of(world).position.round == 1  # nor is it built on
+    world.bucket.heal()
+    await b.run(b.db.put("later", 1))
+
+
+@virtual
+async def test_a_posted_write_is_not_reported_on_the_word_of_head_alone(world):
+    a, b, c = await world.start("a"), await world.start("b"), await world.start("c", follow=False)
+    busy = [Scribbler(node, node.name) for node in (a, b)]
+    await asyncio.sleep(5)
+    for scribbler in busy:
+        await scribbler.stop()
+    assert head_of(world).combining.combiner
+    combiner, poster = (a, b) if a.db._checkout.health.swapped_round == head_of(world).position.round else (b, a)
+    world.bucket.inject("hang", "PUT", "lineages/", client=combiner.name)
+    await poster.run(poster.db.put("posted", 1))
+    assert combiner.db._checkout.health.swapped_round < head_of(world).position.round
+    world.bucket.delete("head")
+    await recover(c)
+    assert "posted" in await joined_records(world)
+
+
+@pytest.mark.parametrize("first", ["put", "rewind"])
+@virtual
+async def test_a_stale_swap_does_not_bring_back_a_deleted_head(world, first):
+    a, b = await start(world, "ab")
+    await a.run(fill(a.db, 2))
+    swapping = world.bucket.inject("hold", "PUT", "head", client="b", count=1)
+    stale = b.spawn(b.db.put("stale", 1))
+    await swapping.reached()
+    if first == "rewind":
+        await a.run(a.db.rewind(1))
+    await a.run(fill(a.db, 5, prefix="later"))
+    saved = await records(a.db)
+    world.bucket.delete("head")
+    swapping.release()
+    with pytest.raises(OutcomeUnknown, match="bucketlog recover"):
+        await stale
+    with pytest.raises(Unavailable):
+        await joined_records(world)
+    await recover(b)
+    assert await joined_records(world) == saved
+
+
+@virtual
+async def test_a_stale_swap_is_not_reported_once_the_whole_store_is_deleted(world):
+    [a] = await start(world, "a")
+    await a.run(fill(a.db, 2))
+    await a.run(a.db.snapshot())
+    swapping = world.bucket.inject("hold", "PUT", "head", count=1)
+    stale = a.spawn(a.db.put("stale", 1))
+    await swapping.reached()
+    world.bucket.objects.clear()
+    swapping.release()
+    with pytest.raises(OutcomeUnknown, match="have been deleted"):
+        await stale
+
+
+@virtual
+async def test_a_store_that_has_lost_only_its_anchor_takes_writes(world):
+    [a] = await start(world, "a")
+    await a.run(a.db.put("k", 1))
+    await a.run(a.db.snapshot())
+    world.bucket.delete("lineages/anchor")
+    assert (await a.run(a.db.put("k", 2))).commit == 2
+
+
+@virtual
+async def test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_write(world):
+    """As MinIO did on a stalled disk, when the swap's process had gone."""
+    a, b, c, d = await start(world, "abcd")
+    before = dict(world.bucket.objects)
+    world.bucket.inject("hang_reply", "PUT", "head", client="a")
+    a.spawn(a.db.put("stalled", 1))
+    await asyncio.sleep(0.2)
+    a.crash()
+    stalled, world.bucket.objects["head"] = world.bucket.read("head"), before["head"]
+    await b.run(fill(b.db, 5))
+    saved = await records(b.db)
+    world.bucket.write("head", stalled)
+    with pytest.raises(Unavailable, match="two writes of round 1"):
+        await c.run(c.db.put("built on it", 1))
+    await recover(d)
+    assert await joined_records(world) == saved
+
+
+@pytest.mark.parametrize("fault", ["corrupt_body", "html_200", "missing", "denied", "short_body", "rot"])
+@virtual
+async def test_a_bad_read_of_a_spare_condemns_nothing(world, fault):
+    a, b = await start(world, "ab")
+    await a.run(a.db.put("k", 1))
+    [key] = spares_in(world.bucket)
+    if fault == "rot":
+        world.bucket.write(key, bytes(100))
+    else:
+        world.bucket.inject(fault, "GET", key, count=3)
+    assert (await b.run(b.db.put("k", 2))).commit == 2
+
+
+@virtual
+async def test_contending_writers_under_faults_find_no_rival(world):
+    async def write(db, name):
+        for n in range(40):
+            with suppress(Error):
+                saved.append((await db.put(f"{name}/{n}", n)).commit)
+
+    nodes, saved = await start(world, "abcde"), []
+    for kind in "lost_reply", "resent", "conflict", "missing", "internal", "late_write":
+        world.bucket.inject(kind, "PUT,GET", probability=0.02, seconds=1)
+    await asyncio.gather(*(node.spawn(write(node.db, node.name)) for node in nodes))
+    world.bucket.heal()
+    assert len(set(saved)) == len(await joined_records(world)) == 200
+
+
+@either_server
+@virtual
+async def test_an_erasure_leaves_no_value_in_a_spare(world, is_like_minio):
+    world.tuning, world.bucket.is_like_minio = ON_REQUEST, is_like_minio
+    a, b = await start(world, "ab")
+    await a.run(a.db.put("secret", 1))
+    deleted = await b.run(b.db.delete("secret"))
+    await a.run(a.db.snapshot())
+    await a.run(a.db.gc(keep_history=0))
+    await asyncio.sleep(5)
+    history_round = head_of(world).index.history_round
+    assert history_round >= deleted.commit
+    for key in spares_in(world.bucket):
+        assert decode_frames(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).payload)[0].round > history_round
