@@ -6,7 +6,7 @@ from itertools import count
 
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, records, until
+from upkeep_helpers import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, lose_spares, records, until
 
 from bucketlog import Conflict, Corrupt, Error, InvalidInput, JoinRefused, LeaseHeld, NotLive, Unavailable
 from bucketlog.history.outputs import wrap_chunk
@@ -221,6 +221,7 @@ async def test_a_store_starts_again_elsewhere_and_repeats_no_generation(loss, so
         async with a.db.lease("x", ttl=3) as lease:
             await a.db.put("after", 1)
         states["checkout ahead"] = await records(a.db)
+        await lose_spares(world)
         world.bucket.objects.clear() if loss == "emptied" else world.bucket.delete("head")
         node = {"checkout behind": behind, "checkout ahead": a}.get(source) or await start_at(world, "b", BACKUP)
         before = [contents(place) for place in (world.bucket, world.bucket.place(target))]

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from places import BACKUP, recover_to, start_at
 from test_left_out import forked, idle
-from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, records
+from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Diverged, HistoryGone, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
@@ -48,6 +48,7 @@ async def test_a_refusal_over_an_older_recovery_does_not_send_the_operator_back_
         await behind.db.put("first", 1)
         await a.db.delete("first")
         await fill(a.db, 60)
+        await lose_spares(world)
         world.bucket.objects.clear()
         await fail_to_recover(world, behind)
         with pytest.raises(Diverged, match="add --discard here"):
@@ -60,6 +61,7 @@ async def test_an_unfinished_recovery_of_another_history_is_not_passed_over(keys
     with World(tuning=ON_REQUEST) as world:
         a, b = await forked(world, 3, 0)
         await fill(b.db, 60, keys, prefix="theirs")
+        await lose_spares(world)
         world.bucket.objects.clear()
         await fail_to_recover(world, a)
         with pytest.raises(Diverged, match="--discard"):
@@ -135,6 +137,7 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(s
         a, b, stale = await idle(world, "a", "b", "stale")
         kept = (await b.db.put("kept", 1)).commit
         lost = (await a.db.put("k", "lost")).commit
+        await lose_spares(world)
         for node in b, b if second == "the same checkout" else stale:
             world.bucket.delete("head")
             await recover_to(node, None)

@@ -517,6 +517,7 @@ async def test_a_second_recovery_does_not_forgive_a_checkout_that_the_first_left
         await fill(a.db, earlier)
         objects = dict(world.bucket.objects)
         await b.db.put("saved", 1)
+        await lose_spares(world)
         world.bucket.objects = objects
         for _ in range(2):
             world.bucket.delete("head")
