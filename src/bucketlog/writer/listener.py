@@ -109,11 +109,11 @@ class Listener:
 
     @property
     def is_overhearing(self) -> bool:
-        return self._bell_reads > 0
+        return self._bell_reads > 0 or (self._fetchers > 0 and not self.is_serving)
 
     def heard(self, now: float, extra_s: float) -> Heard:
         room, failing = self.room, self._failing.values()
-        is_unread = "bell" not in self._has_read and self._bell_reads > 0
+        is_unread = ("bell" not in self._has_read and self._bell_reads > 0) or self._fetchers > 0
         if self.is_serving:
             is_unread = "listing" not in self._has_read or self._fetchers > 0
         unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._ear is Ear.GLANCE)
@@ -169,11 +169,11 @@ class Listener:
             self._bell_etags.append(reply.etag)
             is_alone = ring.writer == self.room.last_writer  # or it is likelier to have overwritten another ring
             self._sweep_at = min(self._sweep_at, self._listed_at + _LONE_SWEEP_S * is_alone)
-            if not ring.entries:
+            if ring.entries and self._is_new(ring.key):  # as release 0.2.0 rings
+                self._admit(ring)
+            elif ring.expires > self._client.time():
                 self._note_listed(ring.key)
                 self._start_fetching()
-            elif self._is_new(ring.key):
-                self._admit(ring)
             self._start_listing(False)
 
     # The inbox

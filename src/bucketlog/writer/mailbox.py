@@ -1,7 +1,8 @@
 """Sends a post: to the inbox, and in a calm log to the bell too.
 
-The bell is one object that any writer overwrites with a copy of its post. Reading it costs a twelfth of a listing, and
-brings the post itself. A ring may be overwritten unheard, so it is only a short cut: the post is in the inbox too.
+The bell is one object that any writer overwrites with the name of its post. Reading it costs a twelfth of a listing.
+A ring may be overwritten unheard, so it is only a short cut. It holds no record in the clear, since a server may apply
+it seconds late, after an erasure.
 """
 
 import asyncio
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
     from bucketlog.protocol.sealed_names import Seal
 
 REQUEST_TIMEOUT_S = 1.0
-_MOST_RUNG_BYTES = 32 << 10
+_BULKY_BYTES = 32 << 10
 _MOST_SEALED_BYTES = 690  # in base 64, with the rest of the name, within S3's 1,024 bytes
 _TURN_LIFETIME_S = 3.0
 
@@ -74,14 +75,14 @@ class Letter:
             key = seal_with(name_key).name(key, payload)
         self.is_name_refused = False
         self._puts = [(key, body := post.encode(at), CREATE)]
-        self._is_bulky = len(body) > _MOST_RUNG_BYTES
+        self._is_bulky = len(body) > _BULKY_BYTES
         if timing.is_calm(crowd):
-            ring = replace(post, key=self.key, entries=[] if self._is_bulky else post.entries)
+            ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
         self._exposure = Exposure(posted, None)
 
     async def send(self) -> Ending:
-        if self._is_bulky or len(self._puts) == 1:  # a bulky post's ring only names it, so must not arrive first
+        if self._is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
             replies = [await self._put(*put) for put in reversed(self._puts)][::-1]
         else:
             replies = await asyncio.gather(*(self._put(*put) for put in self._puts))
