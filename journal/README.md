@@ -135,8 +135,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-47](bug-loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
 | [loss-48](bug-loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
 | [loss-49](bug-loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
-| [loss-50](bug-loss-50-lost-head.md) | lost head | open |
-| [loss-51](bug-loss-51-stale-swap-on-minio.md) | stale swap on MinIO | open |
+| [loss-50](bug-loss-50-lost-head.md) | lost head | partly fixed |
+| [loss-51](bug-loss-51-stale-swap-on-minio.md) | stale swap on MinIO | fixed |
 | [loss-52](bug-loss-52-one-403-skips-the-test.md) | one 403 makes `join` skip its test of conditional writes | fixed |
 | [loss-53](bug-loss-53-second-recovery-changes-history.md) | the second run of `recover --to` takes the other history | fixed |
 | [loss-54](bug-loss-54-diverged-checkout-overwrites-backup.md) | a diverged checkout overwrites the backup's saved writes | fixed |
@@ -145,7 +145,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-57](bug-loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
 | [loss-58](bug-loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
 | [loss-59](bug-loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
-| [loss-60](bug-loss-60-cloned-server.md) | cloned server | open |
+| [loss-60](bug-loss-60-cloned-server.md) | cloned server | partly fixed |
 | [wrong-01](bug-wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
 | [wrong-02](bug-wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
 | [wrong-03](bug-wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |
@@ -304,7 +304,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [core-01](bug-core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
 | [core-02](bug-core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
-| [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | open |
+| [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
 | [fences-01](bug-fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
@@ -354,7 +354,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [recover-08](bug-recover-08-long-rollback.md) | after a long rollback and one write, checkouts that are only behind exit 10 | fixed |
 | [recovery-01](bug-recovery-01-overtaken-move.md) | a `move` that a recovery has overtaken says that the store is live at its target | fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
-| [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | open |
+| [refused-02](bug-refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | fixed |
 | [refused-03](bug-refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
 | [runners-01](bug-runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
 | [runners-02](bug-runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |

@@ -1,13 +1,23 @@
 # loss-50: lost head
 
-State: open
+State: partly fixed
 
 Found by: the `suspects` tester, a model.
 
-Showed: If `head` is deleted and the last writer's checkout is lost, `recover` lacks the newest writes.
+Showed: With `head` deleted and the last writer's checkout lost, `recover` kept 0 of 50 puts, 10 s after they were saved.
 
-Cause: Rounds stay only in `head` until there are `seal_bytes` of them, even after their writer has closed.
+Cause: Rounds stayed only in `head` until there were `seal_bytes` of them, even after their writer had closed.
 
-No fix has been made. Meanwhile: Keep `follow` running on a second machine, and recover from there.
+Fix: `replica/spares.py`. Whoever makes a round stores it outside `head` too, as a segment that no index names, where
+every release's `recover` finds it. Except on Amazon S3 the write waits for that, which closes the gap. On Amazon S3 the
+upload starts as the swap is answered, a closing process waits up to 2 s for it, and the next writer includes what an
+earlier one missed.
 
-Test: `test_saved_writes_outlive_head_and_their_checkout`, in `tests/known_issues/`, expected to fail.
+Still open: on Amazon S3, a writer that is killed or cut off during that one request, if `head` and every checkout with
+the round are then lost before the next write. `recover` says that writes after its commit are missing.
+
+Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
+of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
+
+Test: `tests/replica/test_spares.py`. The rest is `test_a_write_outlives_head_and_a_writer_that_is_killed_at_once`, in
+`tests/known_issues/`, expected to fail.

@@ -1,22 +1,22 @@
 # refused-02: on SeaweedFS, `inbox/bell` is left after an erasure
 
-State: open
+State: fixed
 
-**Found by** a run of CI, once.
+Found by: a run of CI, once.
 
-**Showed.** `inbox/bell`, which holds a copy of a post, was there after `gc --keep-history 0`. With every request for the
-bell traced, it repeated in 1 of 89 runs.
+Showed: `inbox/bell`, which held a copy of a post, was there after `gc --keep-history 0`. With every request for the bell
+traced, it repeated in 1 of 89 runs.
 
-**Cause.** SeaweedFS queues overwrites of one key. Three rings timed out after 1 s. The bell was listed and deleted 7.7 s
-after they were sent, and was then back, with their date and an ETag that no reply had given. So a ring that its writer has
-given up can land after the erasure. The next collection removes it.
+Cause: SeaweedFS queues overwrites of one key. Three rings timed out after 1 s. The bell was listed and deleted 7.7 s
+after they were sent, and was then back. So a ring that its writer has given up can land after the erasure.
 
-**Tried.** An erasure now lists and deletes twice, which covers a listing that stops short and a ring that lands between the
-two. No wait is long enough for every late write. What is left to try: rings that only name their post, so that a late one
-holds nothing. That changes the write path's protocol and timing.
+Tried: An erasure lists and deletes twice, which covers a ring that lands between the two. No wait is long enough for
+every late write.
 
-**Cost.** A second listing in each erasure.
+Fix: A ring now only names its post (`writer/mailbox.py`). A small post is sealed into that name, under a key that the
+erasure drops. A late ring can still bring the bell back, but with nothing that can be read. Release 0.2.0 hears such
+rings, as it did those of large posts, and its own still carry records.
 
-**Test.** `test_a_ring_that_lands_just_after_the_bell_is_deleted_is_erased_too` and
-`test_a_listing_that_stops_short_does_not_keep_an_object_from_being_erased` hold what was fixed.
-`test_a_real_server_lists_and_deletes_sealed_names` is expected to fail on SeaweedFS if the bell alone is left.
+Cost: Whoever hears a ring makes one more GET, unless the post is sealed into its name.
+
+Test: `test_an_erasure_outlasts_a_ring_that_the_server_applies_late`, in `tests/maintenance/test_erasure.py`.

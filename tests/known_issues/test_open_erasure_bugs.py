@@ -15,22 +15,6 @@ async def erase(db):
     await db.gc(keep_history=0)
 
 
-@open_bug("refused-02")
-@virtual
-async def test_an_erasure_outlasts_a_ring_that_the_server_applies_late(world):
-    a, b = await world.start("a"), await world.start("b")
-    swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
-    ring = world.bucket.inject("hold", "PUT", "inbox/bell", count=1)
-    writing = a.spawn(a.db.put("token", SECRET))
-    await swap.reached()
-    await b.run(b.db.put("other", 1))
-    swap.release()
-    await ring.reached()
-    await writing
-    await a.run(erase(a.db))
-    assert not objects_with_secret(world)
-    ring.release()
-    expect(not objects_with_secret(world), f"the value is back, in {objects_with_secret(world)}")
 
 
 @open_bug("recover-07")

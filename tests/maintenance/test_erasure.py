@@ -222,6 +222,25 @@ async def test_a_listing_that_stops_short_does_not_keep_an_object_from_being_era
 
 
 @virtual
+async def test_an_erasure_outlasts_a_ring_that_the_server_applies_late():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        swap = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        ring = world.bucket.inject("hold", "PUT", "inbox/bell", count=1)
+        writing = a.spawn(a.db.put("token", SECRET))
+        await swap.reached()
+        await b.run(b.db.put("other", 1))
+        swap.release()
+        await ring.reached()
+        await writing
+        await a.run(a.db.delete("token"))
+        await a.run(a.db.snapshot())
+        await a.run(a.db.gc(keep_history=0))
+        ring.release()
+        assert world.bucket.read("inbox/bell") and objects_with_secret(world) == []
+
+
+@virtual
 async def test_a_ring_that_lands_just_after_the_bell_is_deleted_is_erased_too():
     with World(tuning=ON_REQUEST) as world:
         a = await deleted_and_snapshotted(world)

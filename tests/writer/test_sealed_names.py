@@ -14,10 +14,10 @@ from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.settings import MAX_PREFIX_BYTES
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.encoding import pack
+from bucketlog.protocol.encoding import Kind, pack, unwrap_first
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
-from bucketlog.protocol.proposals import Post, Proposal, new_id
+from bucketlog.protocol.proposals import Post, Proposal, decode_post, new_id
 from bucketlog.protocol.sealed_names import Seal
 from bucketlog.resets.strangers import _is_ours
 from bucketlog.tuning import Tuning
@@ -251,7 +251,8 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
             await db.snapshot()
             await db.gc(keep_history=0)
         if (left := inbox()) == [f"{prefix}/{names.BELL}"] and request.node.callspec.id == "seaweedfs":
-            pytest.xfail("refused-02: SeaweedFS applied a ring seconds after its writer had given it up")
+            ring = s3_client(server.environ()).get_object(Bucket=server.bucket, Key=left.pop())["Body"].read()
+            assert decode_post(unwrap_first(Kind.POST, ring).store_id, ring).entries == []  # it was applied late
         assert left == []
 
     asyncio.run(main())
