@@ -66,6 +66,19 @@ async def test_on_minio_no_write_is_reported_before_its_round_has_a_spare(world)
 
 
 @virtual
+async def test_a_write_waits_for_its_spare_for_as_long_as_its_own_timeout(world):
+    a = await world.start("a", follow=False, timeout=10)
+    world.bucket.inject("internal", "PUT", "lineages/")
+    first = a.spawn(a.db.put("first", 1))
+    await asyncio.sleep(8)
+    second = a.spawn(a.db.put("second", 2))
+    await asyncio.sleep(4)
+    world.bucket.heal()
+    await asyncio.gather(first, return_exceptions=True)
+    assert (await second).commit == 2
+
+
+@virtual
 async def test_a_posted_write_is_not_reported_on_the_word_of_head_alone(world):
     a, b, c = await world.start("a"), await world.start("b"), await world.start("c", follow=False)
     busy = [Scribbler(node, node.name) for node in (a, b)]

@@ -24,6 +24,10 @@ _UPLOAD_TRIES = 4
 _PARTING_WAIT_S = 2.0
 
 
+class Unsecured(Unavailable):
+    """The bucket did not answer for a spare. Writes that have time left may try again."""
+
+
 class Spares:
     def __init__(self, client: BucketClient, store_id: bytes) -> None:
         self._client = client
@@ -99,8 +103,12 @@ class Spares:
             was_guessed, is_absent = is_absent, False
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
 
-        is_ours = await self._client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=0.3)
-        if not is_ours and await self._has_rival(key, frame):
+        try:
+            is_ours = await self._client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
+            has_rival = not is_ours and await self._has_rival(key, frame)
+        except Unavailable as error:
+            raise Unsecured(error.problem, advice=error.advice) from error
+        if has_rival:
             await self._condemn(frame, etag)
             raise Unavailable(
                 f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or put "
@@ -129,11 +137,15 @@ class Spares:
         """The spares may have been deleted along with `head`, and all else."""
         client, index = self._client, head.index
         needed = index.snapshots[-1].key or next((segment.key for segment in index.segments), "")
-        if needed and not await client.listed(names.ANCHOR) and not await client.listed(needed):
-            raise Unavailable(
-                f"The objects of {client.bucket.url} have been deleted, all but `head`",
-                advice="To bring the store back, delete `head` too, and run `bucketlog recover`.",
-            )
+        try:
+            if not needed or await client.listed(names.ANCHOR) or await client.listed(needed):
+                return
+        except Unavailable:
+            return
+        raise Unavailable(
+            f"The objects of {client.bucket.url} have been deleted, all but `head`",
+            advice="To bring the store back, delete `head` too, and run `bucketlog recover`.",
+        )
 
     async def _get(self, key: str) -> Fetched | Unknown:
         reply = await self._client.bucket.get(key, length=_START_BYTES, timeout_s=self._timeout_s())

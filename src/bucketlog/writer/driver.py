@@ -15,6 +15,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Post
 from bucketlog.replica.bulletin import Interest
 from bucketlog.replica.log import Log
+from bucketlog.replica.spares import Unsecured
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, Asker
@@ -104,6 +105,8 @@ class Writer:
                 try:
                     if not await self._step():
                         return
+                except Unsecured:
+                    self.machine.swap_ended(Ending.FAILED, self._env.now())
                 except Error as error:
                     self.machine.abdicate()
                     if isinstance(error, Corrupt) and not (is_repairing or isinstance(error, DamagedObject)):

@@ -90,7 +90,7 @@ async def test_a_transaction_is_never_in_doubt_over_its_queue_ticket():
             transaction.put("n", transaction.get("n").version)
             await b.db.put("n", "theirs")
             if tries == 2:  # the next write is the ticket
-                world.bucket.on_write = lambda *_: world.bucket.inject("outage", client="a")
+                world.bucket.on_write = lambda key, _: key == "head" and world.bucket.inject("outage", client="a")
                 world.bucket.inject("lost_reply", "PUT", "head", client="a")
                 await a.db.sync()
                 await asyncio.sleep(1)
