@@ -1,6 +1,6 @@
 # other-02: gathered large commits
 
-State: open
+State: fixed
 
 Found by: the `core` tester, a model.
 
@@ -8,6 +8,9 @@ Showed: Of many commits of over 2,000 keys that a process starts at once, some a
 
 Cause: Each takes a round of its own, and its timeout runs while it waits for the others.
 
-No fix has been made. Meanwhile: Make them one after another.
+Fix: A process has four such commits under way. The rest wait in a line, as writes past 2,000 do, and their timeouts
+start at their turn (`writer/commit.py`).
 
-Test: `test_gathered_large_commits_are_all_saved`, in `tests/known_issues/`, expected to fail.
+Cost: At most four of them are prepared and uploaded at once.
+
+Test: `test_gathered_large_commits_are_all_saved`, in `tests/writer/test_starvation.py`.

@@ -7,7 +7,7 @@ from open_bugs import expect, expect_no, open_bug
 from writer.test_answers import behind
 from writer.test_starved_transactions import increment, repeat, summing_up
 
-from bucketlog import Conflict, Unavailable
+from bucketlog import Conflict
 from bucketlog_lab.simulation import virtual
 
 
@@ -24,15 +24,6 @@ async def test_a_slow_transaction_gets_through_beside_quick_ones(world):
         repeat(await world.start(name), lambda db, _: db.transact(increment), 0.2)
     with expect_no(Conflict):
         await a.run(a.db.transact(summing_up(["n"], 12)))
-
-
-@open_bug("other-02")
-@virtual
-async def test_gathered_large_commits_are_all_saved(world):
-    a = await world.start("a", timeout=3)
-    batches = [{f"{batch}/{n}": n for n in range(2001)} for batch in range(60)]
-    with expect_no(Unavailable):
-        await asyncio.gather(*(a.spawn(a.db.commit(put=batch)) for batch in batches))
 
 
 @open_bug("core-02")

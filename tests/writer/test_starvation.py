@@ -348,3 +348,22 @@ async def test_a_crowd_does_not_keep_deposing_combiners_that_stall_again_and_aga
             combiner.resume()
             await asyncio.sleep(0.3)
         assert len(holders) <= 3 and all(waits)
+
+
+@virtual
+async def test_gathered_large_commits_are_all_saved():
+    with s3_world() as world:
+        a = await world.start("a", timeout=3)
+        batches = [{f"{batch}/{n}": n for n in range(2001)} for batch in range(60)]
+        saved = await asyncio.gather(*(a.spawn(a.db.commit(put=batch)) for batch in batches))
+        assert sorted(each.commit for each in saved) == list(range(1, 61))
+
+
+@virtual
+async def test_an_outage_soon_ends_every_large_commit_that_waits_in_line():
+    with s3_world(SMALL_IS_LARGE) as world:
+        a = await world.start("a", timeout=4)
+        world.bucket.inject("outage")
+        began_at, batch = true_time(), {f"k{n}": n for n in range(30)}
+        endings = await asyncio.gather(*(a.spawn(a.db.commit(put=batch)) for _ in range(60)), return_exceptions=True)
+        assert {type(ending) for ending in endings} == {Unavailable} and true_time() - began_at < 8

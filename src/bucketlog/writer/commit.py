@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from weakref import WeakKeyDictionary
 
@@ -39,7 +39,7 @@ _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
 _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _SERIES_LOOK_S = 1.5
-_MOST_UNDER_WAY = 2000
+_MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
 
 
@@ -56,6 +56,7 @@ class Committer:
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
+        self._large_places = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
         self._under_way = 0
         self._decided, self._decided_at = 0, -math.inf
         self._large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
@@ -201,11 +202,11 @@ class Committer:
     async def _commit_in_line(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
     ) -> Decision:
-        """Waiting in line does not count against its time, for as long as those ahead are being decided."""
-        left_s = self._env.patience(timeout_s / 2) if self._places.locked() else None
-        async with self._places:
-            if left_s and not left_s() and self._env.now() - self._decided_at > timeout_s / 2:
-                raise self._client.nothing_written()
+        takes_a_round = large is None and self._is_large(request)
+        async with (
+            self._in_line(self._large_places, timeout_s) if takes_a_round else nullcontext(),
+            self._in_line(self._places, timeout_s),
+        ):
             for fence in fences:
                 fence.check()
             began_at = self._env.work_time()
@@ -222,11 +223,24 @@ class Committer:
             raise _refusal(decision, request)
         return decision
 
+    @asynccontextmanager
+    async def _in_line(self, places: asyncio.Semaphore, timeout_s: float) -> AsyncIterator[None]:
+        """Waiting does not count against a write's time, for as long as those ahead are being decided."""
+        left_s = self._env.patience(timeout_s / 2) if places.locked() else None
+        async with places:
+            is_stuck = self._env.now() - self._decided_at > timeout_s / 2 and not self._client.bucket.traffic.under_way
+            if left_s and not left_s() and is_stuck:
+                raise self._client.nothing_written()
+            yield
+
+    def _is_large(self, request: Request) -> bool:
+        return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
+
     async def _commit(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, untouched: Untouched | None
     ) -> Decision:
         tuning, preparations = self._env.tuning, 0
-        is_large = request.key_count() > tuning.large_keys or request.size() > tuning.large_bytes or bool(untouched)
+        is_large = self._is_large(request) or bool(untouched)
         is_first, patched = True, PatchedAhead(tuning)
         while True:
             try:
