@@ -112,14 +112,18 @@ async def test_a_crowds_merges_are_outlined_later(monkeypatch):
         nodes, writing = await start_writers(world, 12, 150)
         await asyncio.wait(writing, return_when=asyncio.FIRST_COMPLETED)
         index = HeadBytes(world.bucket.read(names.HEAD)).whole().index
-        assert len(index.segments) < sum("/segments/" in key for key in world.bucket.objects) / 2
+        uploaded = {key for key in world.bucket.objects if "/segments/" in key} - set(spares_in(world.bucket))
+        assert len(index.segments) < len(uploaded) / 2
         assert not any(key.endswith(".outline") for key in world.bucket.objects)
         await asyncio.gather(*writing)
         for n in range(40):
             await nodes[0].run(nodes[0].db.put("later", n))
             await asyncio.sleep(2)
-        oldest = HeadBytes(world.bucket.read(names.HEAD)).whole().index.segments[0]
-        assert names.outline_of(oldest.key) in world.bucket.objects
+        segments = HeadBytes(world.bucket.read(names.HEAD)).whole().index.segments
+        crowds = [segment for segment in segments if segment.first_round <= index.sealed_through]
+        bare = [segment for segment in crowds if names.outline_of(segment.key) not in world.bucket.objects]
+        assert len(bare) <= 1 < len(crowds)  # one may not fit into its neighbour
+        assert sum(segment.size for segment in bare) <= tuning.merge_most_bytes / 4
 
 
 async def starve(node, seconds):
