@@ -261,7 +261,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
-| [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | open |
+| [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | fixed |
 | [other-03](bug-other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
 | [other-04](bug-other-04-after-running-shards.md) | after running shards | fixed |
 | [other-05](bug-other-05-limit-on-a-busy-job.md) | setting a limit on a busy job ends the runner | fixed |

@@ -15,8 +15,6 @@ async def erase(db):
     await db.gc(keep_history=0)
 
 
-
-
 @open_bug("recover-07")
 @virtual
 async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded(world):

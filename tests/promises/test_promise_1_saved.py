@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 import pytest
+from upkeep_helpers import head_of
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.tuning import Tuning
@@ -25,7 +26,7 @@ async def test_saved_writes_survive_the_loss_of_their_checkout():
         shutil.rmtree(a.machine.path)
         b = await world.start("b")
         assert {record.value async for record in b.db.scan()} == set(range(40))
-        assert any("/segments/" in key for key in world.bucket.keys(""))
+        assert head_of(world).index.segments
 
 
 @pytest.mark.parametrize("fault", ["lost_reply", "applied_500", "resent", "hang_reply", "conflict", "internal"])

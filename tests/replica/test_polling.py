@@ -56,15 +56,14 @@ async def test_processes_that_share_a_checkout_share_its_polls():
 
 
 @virtual
-async def test_a_lone_commit_waits_for_two_requests():
+async def test_a_lone_commit_takes_two_requests_and_a_spare():
     with World() as world:
         a = await world.start("a", follow=False)
         before = world.bucket.count()
         await a.db.put("k", 1)
-        assert world.bucket.count() - before == 3  # a new process listens for the bell as it reads head
+        assert world.bucket.count() - before == 4  # a new process listens for the bell as it reads head
         await asyncio.sleep(10)
         await a.db.put("k", 2)
-        assert world.bucket.count() - before == 6  # with the first one's spare
         await asyncio.sleep(10)
         assert world.bucket.count() - before == 7
 

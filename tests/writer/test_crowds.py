@@ -5,6 +5,7 @@ import gc
 
 from listening import start_listening
 from msgspec.structs import replace
+from upkeep_helpers import spares_in
 from writer.test_combining import front, s3_world, start_writers, the_combiner, total
 
 from bucketlog.api.database import checkout_of
