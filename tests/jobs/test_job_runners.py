@@ -96,9 +96,10 @@ def test_a_roll_call_waits_for_a_fleet_that_polls_slowly(world, starts):
         for number in range(6):
             await start_runner(world, f"r{number}", starts.definition())
         await asyncio.sleep(45)
-        runners = await (await world.start("asker", follow=False)).db.runners.list()
-        assert [runner.state for runner in runners] == ["up"] * 6
-        assert max(runner.lag_s for runner in runners) > 5
+        asker = await world.start("asker", follow=False)
+        calls = [await asker.db.runners.list() for _ in range(3)]  # one may come just before every runner's poll
+        assert [runner.state for runners in calls for runner in runners] == ["up"] * 18
+        assert max(runner.lag_s for runners in calls for runner in runners) > 5
 
     run(scenario())
 

@@ -137,10 +137,11 @@ class PendingWrites:
 
     async def _secure(self, frame: Frame) -> None:
         """Only the newest round can lack its spare: see `Spares`."""
-        known = self._replica.known
-        if self._replica.spares.is_needed_for(frame) and known.header and known.header.position.chain == frame.chain:
-            if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id)), None):
-                await self._replica.spares.secure(frame, seen.lineage if frame.is_reset else frame.lineage, known.etag)
+        spares, known = self._replica.spares, self._replica.known
+        if not (spares.is_needed_for(frame) and known.header and known.header.position.chain == frame.chain):
+            return
+        if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id)), None):
+            await spares.secure(frame, seen.lineage if frame.is_reset else frame.lineage, known.etag)
 
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position."""
