@@ -125,6 +125,7 @@ class Listener:
             room.lone_posts,
             is_unread,
             any(now - at < _EVIDENCE_S and reads >= _DEAF_READS for at, reads in failing),
+            self._fetchers > 0,
         )
 
     async def _beat(self) -> None:

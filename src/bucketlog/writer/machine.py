@@ -249,6 +249,8 @@ class Machine:
         is_unread = facts.heard.is_unread or (is_claim and now == self._entered_at)
         is_few = is_calm(known.combining.crowd) and facts.latency_s < (FAR_S if is_following else _READ_FIRST_S)
         read_by = self._entered_at + _READ_FIRST_S if is_claim else self._heard_at + _FRESH_S / 2
+        if facts.heard.is_fetching:
+            read_by = max(read_by, self._entered_at + _READ_FIRST_S)
         if is_unread and is_few and now < read_by and (is_claim or _is_busy(facts)):
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))

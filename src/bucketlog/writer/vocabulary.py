@@ -44,6 +44,7 @@ class Heard(NamedTuple):
     lone_posts: int = 0  # in a row from one writer
     is_unread: bool = False  # the first answers to its listening are still to come
     is_deaf: bool = False  # reads of the bell, the listing or posts keep failing
+    is_fetching: bool = False  # a post that the bell or a listing has named
 
 
 class Facts(NamedTuple):
