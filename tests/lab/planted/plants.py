@@ -11,7 +11,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from bucketlog.bucket import timekeeping
-from bucketlog.bucket.interface import WHATEVER, Hint, NotModified, Unknown
+from bucketlog.bucket.interface import WHATEVER, Fetched, Hint, NotModified, Unknown
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.copies import backup, move
 from bucketlog.copies.backup import Copier
@@ -566,9 +566,11 @@ SHORT_MEMORIES = {
     **SHORT_MEMORIES,
 )
 def a_ring_is_taken_for_news(decode, listener, reply):
-    """It is vouched for up to the newest round, as if its writer had only just sent it."""
-    if (ring := decode(listener, reply)) and ring.key:
-        at = HeadBytes(listener._client.bucket._bucket.read(names.HEAD)).header.position
+    """The post that it names is vouched for up to the newest round, as if its writer had only just sent it."""
+    bucket = listener._client.bucket._bucket
+    if (ring := decode(listener, reply)) and ring.key in bucket.objects:
+        at = HeadBytes(bucket.read(names.HEAD)).header.position
+        ring.entries = decode(listener, Fetched(bucket.read(ring.key), "", 0)).entries
         for entry in ring.entries:
             entry.seen_round, entry.seen_chain = at.round, at.chain
     return ring
