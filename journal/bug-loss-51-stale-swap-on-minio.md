@@ -15,8 +15,9 @@ finds the name taken: its write ends unknown, and `head` is replaced by a notice
 `recover` then takes every saved round from the spares. If the whole prefix was deleted, the missing anchor and snapshot
 keep the write from being reported.
 
-Cost: On those servers, a write waits for one more round trip, and a command for two. Each round is one more object until
-collection. Putting back an old `head` alone now takes a `recover`. A reader can see the stale `head` until a writer has
+Cost: On those servers, a write waits for one more round trip, and a command for two. On a local MinIO and a busy machine, a
+lone put's median went from 8 to 15 ms to 14 to 24 ms, in four runs. Each round is one more object until collection.
+Putting back an old `head` alone now takes a `recover`. A reader can see the stale `head` until a writer has
 replaced it, and then diverges. Rounds that only an older release has handled have no spare.
 
 Test: `tests/replica/test_spares.py`, and `tests/replica/test_spares_on_minio.py` with a real server.

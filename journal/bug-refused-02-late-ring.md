@@ -17,8 +17,9 @@ Fix: A ring now only names its post (`writer/mailbox.py`). A small post is seale
 erasure drops. A late ring can still bring the bell back, but with nothing that can be read. Release 0.2.0 hears such
 rings, as it did those of large posts, and its own still carry records.
 
-Cost: Whoever hears a ring makes one more GET, unless the post is sealed into its name, and a racer waits for it. In virtual
-time at S3's latency, with two loops of commands and a writer 200 ms away, a command's median write went from 108 to 147 ms,
-and the far writer's p90 from 1.47 to 1.59 s. Without that wait its p90 was 1.81 s.
+Cost: Whoever hears a ring makes one more GET, unless the post is sealed into its name. A racer waits for it, or if it has
+lost a race leaves it until it has won: 200 racers otherwise made 300 more requests. In virtual time at S3's latency, with
+two loops of commands and a writer 200 ms away, a command's median write went from 108 to 151 ms, and the far writer's p90
+from 1.47 to 1.60 s.
 
 Test: `test_an_erasure_outlasts_a_ring_that_the_server_applies_late`, in `tests/maintenance/test_erasure.py`.

@@ -183,9 +183,10 @@ class Writer:
             self.machine.send_ended(pending.waiting(), Ending.FAILED, now)
         heard = Heard()
         if header and (listener := self._listener):
-            if listener.is_serving or not listener.room.is_empty:
+            if listener.is_serving or listener.has_news:
                 listener.recent = self._recent(listener.recent, header.position)
                 listener.room.prune(listener.recent, client.time())
+            listener.put_off_fetching(self.machine.has_lost and bool(pending.waiting()))
             heard = listener.heard(now, header.combining.extra_ms / 1000)
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.fine_time() if known.header else 0

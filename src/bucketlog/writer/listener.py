@@ -76,6 +76,7 @@ class Listener:
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
         self._ear = Ear.DEAF
+        self._is_putting_off = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
         self._listing_until = self._sharded_until = -math.inf
         self._shards: list[_Shard] = []
@@ -103,6 +104,19 @@ class Listener:
         self._children.ensure(self._beat)
         self._start_fetching()
 
+    def put_off_fetching(self, is_put_off: bool) -> None:
+        """A racer that has lost has many rivals. If it wins, it takes the role, and fetches what was rung for then."""
+        was_put_off, self._is_putting_off = self._is_putting_off, is_put_off and not self.is_serving
+        if self._unfetched and self.recent and was_put_off:
+            has_decided = self.recent.has_decided
+            self._unfetched = deque(k for k in self._unfetched if not has_decided(names.first_id_of_post(k) or b""))
+        if was_put_off and not self._is_putting_off:
+            self._start_fetching()
+
+    @property
+    def has_news(self) -> bool:
+        return not self.room.is_empty or bool(self._unfetched)
+
     @property
     def is_serving(self) -> bool:
         return self._ear is not Ear.DEAF
@@ -118,7 +132,7 @@ class Listener:
             is_unread = "listing" not in self._has_read or self._fetchers > 0
         unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._ear is Ear.GLANCE)
         return Heard(
-            len(room),
+            len(room) + len(self._unfetched) * self._is_putting_off,
             room.next_turn(),
             room.crowd(now, extra_s) + unread,
             room.last_post_at,
@@ -244,6 +258,8 @@ class Listener:
 
     def _start_fetching(self) -> None:
         """A claimant leaves a crowd's posts alone until it has won, since it may have many rivals."""
+        if self._is_putting_off and not self.is_serving:
+            return
         if self._ear is not Ear.SERVE:  # of those that were sent again and again, the newest will do
             self._unfetched = deque({names.first_id_of_post(key): key for key in self._unfetched}.values())
         if self._may_fetch() or timing.is_calm(self._crowd + len(self._unfetched)):

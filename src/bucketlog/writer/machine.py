@@ -80,6 +80,10 @@ class Machine:
         self._failing_since = self._deaf_since = math.inf
         self._rest_until = self._reread_at = self._held_until = self._gave_way_at = -math.inf
 
+    @property
+    def has_lost(self) -> bool:
+        return self._losses > 0
+
     # Events
 
     def read_ended(self, succeeded: bool, now: float) -> None:
