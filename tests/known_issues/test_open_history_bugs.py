@@ -1,6 +1,5 @@
 """Open bugs in recovery, collection and copies."""
 
-import asyncio
 from contextlib import suppress
 
 from copies.places import FAR, HOME, start_at
@@ -10,8 +9,6 @@ from upkeep_helpers import joined_records, recover
 
 from bucketlog import Diverged, Error
 from bucketlog_lab.simulation import virtual
-
-HOUR_S = 3600
 
 
 @open_bug("loss-50")

@@ -193,7 +193,10 @@ class _Collector:
         return plan_floor(head, age_by(head, self._client.clock), self._history_s, self._checkout.env.tuning)
 
     def _as_planned(self, head: Head) -> Head:
-        return replace(head, index=self._floor.apply(head.index, head.position) or head.index)
+        index = self._floor.apply(head.index, head.position) or head.index
+        if not self._history_s and index.history_round > head.index.history_round:  # its second floor is higher
+            index = replace(index, floor=head.position.round + 1)
+        return replace(head, index=index)
 
     async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
         async def find(head: Head) -> tuple[Head, list[Listed]]:
