@@ -159,7 +159,7 @@ async def test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_wri
     assert await joined_records(world) == saved
 
 
-@pytest.mark.parametrize("fault", ["corrupt_body", "html_200", "missing", "denied", "short_body", "rot"])
+@pytest.mark.parametrize("fault", ["corrupt_body", "html_200", "missing", "denied", "short_body", "internal", "rot"])
 @virtual
 async def test_a_bad_read_of_a_spare_condemns_nothing(world, fault):
     a, b = await start(world, "ab")
@@ -168,7 +168,7 @@ async def test_a_bad_read_of_a_spare_condemns_nothing(world, fault):
     if fault == "rot":
         world.bucket.write(key, bytes(100))
     else:
-        world.bucket.inject(fault, "GET", key, count=3)
+        world.bucket.inject(fault, "GET", key, count=None if fault == "internal" else 3)
     assert (await b.run(b.db.put("k", 2))).commit == 2
 
 

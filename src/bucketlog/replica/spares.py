@@ -8,8 +8,9 @@ reported or another round is built on it. On other servers nothing waits for a s
 import asyncio
 from contextlib import suppress
 
+from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, Retry, logger
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, Stored, Unknown
 from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
@@ -96,8 +97,8 @@ class Spares:
             if not is_absent:
                 if not isinstance(found := await self._get(key), Unknown):
                     return frame.chain in found.body
-                if not found.may_be_missing:
-                    return found
+                if not found.may_be_missing and await self._is_listed(key, frame):
+                    return True
             if isinstance(stored := await self._put(key, [frame]), Stored):
                 return True
             was_guessed, is_absent = is_absent, False
@@ -116,6 +117,11 @@ class Spares:
                 advice="Run `bucketlog recover`, which finds them.",
             )
         self._secured = frame.chain
+
+    async def _is_listed(self, key: str, frame: Frame) -> bool:
+        """MinIO fails every read of an object that has rotted, but still lists its ETag."""
+        entry = await self._client.look_up(key)
+        return isinstance(entry, Listed) and is_etag_of(encode_segment(key, self._store_id, [frame])[1], entry.etag)
 
     async def _has_rival(self, key: str, frame: Frame) -> bool:
         """A spare that has rotted, or has just been collected, must not stop the log."""
