@@ -350,7 +350,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [recover-04](bug-recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | fixed |
 | [recover-05](bug-recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
 | [recover-06](bug-recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
-| [recover-07](bug-recover-07-unfinished-recovery.md) | the snapshot of a recovery that never finished outranks later commits, and escapes erasure | partly fixed |
+| [recover-07](bug-recover-07-unfinished-recovery.md) | the snapshot of a recovery that never finished outranks later commits, and escapes erasure | fixed |
 | [recover-08](bug-recover-08-long-rollback.md) | after a long rollback and one write, checkouts that are only behind exit 10 | fixed |
 | [recovery-01](bug-recovery-01-overtaken-move.md) | a `move` that a recovery has overtaken says that the store is live at its target | fixed |
 | [refused-01](bug-refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
@@ -370,7 +370,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](bug-salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](bug-salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](bug-salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
-| [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | partly fixed |
+| [salvage-07](bug-salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | fixed |
 | [salvage-08](bug-salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](bug-salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](bug-salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
@@ -406,3 +406,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-12](bug-apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | fixed |
 | [apis-13](bug-apis-13-private-ca-on-python-313.md) | on Python 3.13 a private authority that botocore trusts is refused | fixed |
 | [known-02](bug-known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |
+| [admin-06](bug-admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | fixed |
+| [admin-08](bug-admin-08-slow-upload-pins-an-erased-value.md) | a slow large write keeps an erased attachment in the bucket | fixed |

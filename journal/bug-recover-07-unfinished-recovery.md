@@ -1,6 +1,6 @@
 # recover-07: the snapshot of a recovery that never finished outranks later commits, and escapes erasure
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the fixes to `recover`, a model.
 
@@ -10,11 +10,13 @@ that snapshot in place of 11 later commits, and exited 0. An erasure also left i
 Cause: The fix of loss-23 admitted such snapshots, and salvage took the highest round first. They are named above every
 floor, where no collection looks.
 
-Fix: They are now tried last, and anything dated later than the local copy counts as left out. The erasure is open: a
-collector cannot tell such a snapshot from that of a recovery that is still running, and a recovery in doubt may yet
-need it.
+Fix: They are now tried last, and anything dated later than the local copy counts as left out. An erasure lists them
+before it commits its floor, and deletes them afterwards. A recovery that is still running sees that floor in `head`,
+and gives up.
 
-Cost: None known.
+Cost: The recovery of 0.2.0 would not give up, so uploads under ten minutes old are spared, and the erasure fails and
+says to run it again. An erasure lists `lineages/` twice more. It leaves a lineage that has rounds, since they are saved
+writes.
 
-Test: `test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_commits`, in `tests/copies/test_left_out.py`.
-`test_an_erasure_reaches_what_an_unfinished_recovery_uploaded`, in `tests/known_issues/`, is expected to fail.
+Test: `test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_commits`, in `tests/copies/test_left_out.py`,
+and the last two in `tests/copies/test_erasure_after_recovery.py`.

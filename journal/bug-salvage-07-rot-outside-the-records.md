@@ -1,6 +1,6 @@
 # salvage-07: a rotted output, trail or anchor blocks `backup` or `recover`
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the fixes to salvage, a model.
 
@@ -11,8 +11,8 @@ Cause: MinIO answers 503 for such an object for ever, and copying passed over on
 damaged.
 
 Fix: `backup` does without the trail, and warns. If it cannot read an output, it finishes the rest and then exits 7,
-naming it. `recover --discard` does without either.
+naming it. `recover --discard` does without either. An anchor that is listed is not read.
 
-Cost: A failed read proves no loss, so `move` and `gc` still stop until the object is deleted.
+Cost: A failed read proves no loss, so `move` and `gc` still stop until a rotted output or trail is deleted.
 
-Test: none for the anchor, which is still open. `tests/copies/test_unreadable_objects.py` has the rest.
+Test: `tests/copies/test_unreadable_objects.py`.

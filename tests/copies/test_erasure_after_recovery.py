@@ -1,12 +1,14 @@
 """A recovery brings back nothing that the store has erased."""
 
+import asyncio
+
 import pytest
 from maintenance.test_erasure import SECRET, holds_secret
 from places import BACKUP, recover_to, start_at
 from test_left_out import idle
-from upkeep_helpers import records
+from upkeep_helpers import joined_records, records
 
-from bucketlog import Unfinished
+from bucketlog import Conflict, OutcomeUnknown, Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -79,3 +81,45 @@ async def test_a_recovery_that_cannot_delete_them_says_so():
         world.bucket.inject("internal", "DELETE", "lineages/")
         with pytest.raises(Unfinished, match=r"is recovered.*gc --keep-history 0"):
             await recover_to(a, BACKUP, timeout=3)
+
+
+async def rolled_back(world):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("token", SECRET)
+    earlier = dict(world.bucket.objects)
+    await a.db.put("lost", 1)
+    await asyncio.sleep(2)
+    world.bucket.objects = earlier
+    return a, b
+
+
+@virtual
+async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded():
+    with World() as world:
+        a, b = await rolled_back(world)
+        world.bucket.inject("internal", "PUT", "head")
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(a, None, timeout=3)
+        world.bucket.heal()
+        with pytest.raises(Unfinished, match="recovery"):
+            await b.run(erase(b.db))
+        await asyncio.sleep(610)
+        await b.run(b.db.gc(keep_history=0))
+        assert not holding(world.bucket)
+
+
+@virtual
+async def test_a_recovery_that_an_erasure_has_overtaken_does_not_land_without_its_snapshot():
+    with World() as world:
+        a, b = await rolled_back(world)
+        paused = world.bucket.inject("hold", "PUT", "lineages/trail", client="a")
+        recovering = asyncio.ensure_future(recover_to(a, None, discard=True, timeout=2000))
+        await paused.reached()
+        await asyncio.sleep(610)
+        await b.run(erase(b.db))
+        assert not holding(world.bucket)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="again"):
+            await recovering
+        await recover_to(a, None, discard=True)
+        assert "lost" in await joined_records(world)

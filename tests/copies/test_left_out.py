@@ -7,7 +7,7 @@ import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, lose_spares, records
 
-from bucketlog import Conflict, Diverged, Error, Unavailable
+from bucketlog import Conflict, Diverged, Error, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -420,7 +420,8 @@ async def test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_com
         await fill(b.db, 10, prefix="since")
         await b.db.snapshot()
         if history == "collected":
-            await b.db.gc(keep_history=0)
+            with pytest.raises(Unfinished, match="history is erased"):  # that snapshot is too new to delete
+                await b.db.gc(keep_history=0)
         expected = await records(b.db)
         world.bucket.delete("head")
         await recover_to(stale, None)

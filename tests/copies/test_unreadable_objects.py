@@ -62,3 +62,12 @@ async def test_a_recovery_does_without_one_only_if_it_may_discard(key, target):
             await recover_to(a, target, timeout=3)
         await recover_to(a, target, timeout=3, discard=True)
         assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_recovery_needs_only_the_anchors_date():
+    with World() as world:
+        a, expected = await store_with_rotted(world, names.ANCHOR)
+        world.bucket.delete("head")
+        await recover_to(a, None, timeout=3)
+        assert await joined_records(world) == expected

@@ -23,9 +23,11 @@ from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
+from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_newest_outdated, take_snapshot
+from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
@@ -33,7 +35,6 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
-from bucketlog.protocol.segments import oldest_attachment
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
 
@@ -120,8 +121,12 @@ class _Collector:
             fence.check()
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
+        place, trail = self._client.bucket, None
         if self._drops_history:
-            await _let_go(checkout, self._before, self._oldest.position)
+            trail = await _let_go(checkout, self._before, self._oldest.position)
+        unfinished, are_some_spared = (
+            await unfinished_recoveries(self._client, self._before) if self._is_erasure else ([], False)
+        )
         swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
         if swept.writes.keys:
             await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
@@ -133,6 +138,9 @@ class _Collector:
             if self._floor.fits((await checkout.head()).index):
                 raise
             return None
+        if trail and self._client.bucket is not place:  # a move may have copied the trail before it was extended
+            await extend_trail(self._client, checkout.store_id, *trail)
+        await self._client.delete([entry.key for entry in unfinished])
         if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
             head = await checkout.head()
@@ -156,6 +164,11 @@ class _Collector:
             raise Unfinished(
                 "The oldest segment could not be rewritten, so it still holds commits from before the history. "
                 "Run `bucketlog snapshot`, and then this again."
+            )
+        if are_some_spared:
+            raise Unfinished(
+                "The history is erased, but a recovery that may still be running has uploaded records of its own. "
+                f"Run this again in {SPARED_S / 60:g} minutes."
             )
         return self._report(head, garbage, heartbeats, dry_run=False)
 
@@ -227,8 +240,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
         needed.update([part.key for part in (await read_manifest(client, snapshot)).parts])
 
     await in_lanes(index.snapshots, add_parts)
-    in_use = [oldest_attachment(head.frames), *(segment.oldest_attachment for segment in index.segments)]
-    attachment_floor = min([index.floor, *(round for round in in_use if round is not None)])
+    is_unused = await unused_test(client, head)
     # What a recovery left behind may hold saved writes that it lacks, so people get the length of the history to look.
     recoveries = {lineage.commit for lineage in index.lineages if lineage.cause == "recover"}
     begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
@@ -236,8 +248,9 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     spared_below = recent[-1].position.round if recent else 0
 
     def is_garbage(key: str) -> bool:
-        floor, round = attachment_floor if "/attachments/" in key else index.floor, names.round_of(key)
-        return round is not None and spared_below <= round < floor and key not in needed
+        if (round := names.round_of(key)) is None or not spared_below <= round < index.floor:
+            return False
+        return is_unused(key) if "/attachments/" in key else key not in needed
 
     return is_garbage
 
@@ -265,7 +278,7 @@ async def _leftovers(client: BucketClient, head: Head, history_s: float, is_eras
     return found + [post for post in posts if now - post.modified > spared_s]
 
 
-async def _let_go(checkout: Checkout, head: Head, last: Position) -> None:
+async def _let_go(checkout: Checkout, head: Head, last: Position) -> tuple[Stretch, list[Receipt]] | None:
     """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
     chains: list[bytes] = []
     receipts, room = list[Receipt](), MOST_RECEIPT_BYTES
@@ -278,7 +291,9 @@ async def _let_go(checkout: Checkout, head: Head, last: Position) -> None:
                 if room > 0:
                     receipts.append(Receipt.of(frame))
                     room -= receipts[-1].size
-    if chains:
-        await extend_trail(checkout.client, checkout.store_id, Stretch.ending_at(last.round, chains[::-1]), receipts)
+    trail = (Stretch.ending_at(last.round, chains[::-1]), receipts) if chains else None
+    if trail:
+        await extend_trail(checkout.client, checkout.store_id, *trail)
     recent_s = _YOUNGEST_DROPPED_S + head.pace_ms / 1000
     await asyncio.sleep(min(recent_s, last.time + recent_s - checkout.client.time()))
+    return trail

@@ -10,7 +10,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, Unknown
+from bucketlog.bucket.interface import Bucket, Fetched, Hint, Listed, Unknown
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NeedsUpgrade, NotLive, Unavailable
 from bucketlog.local.disk import replace_file
@@ -45,7 +45,10 @@ async def has_remains(client: BucketClient) -> bool:
 
 async def new_home(client: BucketClient) -> Home:
     """The client's place, ready to be named in `head`."""
-    await client.create(names.ANCHOR, b"bucketlog: the date of this object tells the store from a copy of it\n")
+    if not isinstance(
+        await client.look_up(names.ANCHOR), Listed
+    ):  # only its date matters, and its bytes may have rotted
+        await client.create(names.ANCHOR, b"bucketlog: the date of this object tells the store from a copy of it\n")
     if (anchored := await anchored_at(client)) is None:
         raise client.unavailable(f"find {names.ANCHOR} in the listing")
     if anchored.is_integer():  # S3's dates are whole seconds, and no copy may be made within the anchor's

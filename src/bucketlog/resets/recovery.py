@@ -295,6 +295,9 @@ class _Recovery:
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
                     return report
+                if found.head and first.head and found.head.index.collected != first.head.index.collected:
+                    await self._require_unhealthy(found.head)
+                    raise Conflict("A collection may have deleted this recovery's snapshot. Run it again.")
                 goes_on = before.head and found.head and self._left_out.goes_on_from(before.head, found.head)
                 if is_hurried := bool(goes_on and is_same_state(first, found)):
                     self._account_for(client, before, found)
