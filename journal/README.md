@@ -92,7 +92,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-04](bug-loss-04-undo-finds-nothing-to-do.md) | an unknown write lands after its undo has found nothing to do | fixed |
 | [loss-05](bug-loss-05-doubt-on-a-full-disk.md) | a write abandoned on a full disk lands on top of the next | fixed |
 | [loss-06](bug-loss-06-pool-writes-on.md) | a pool writes on after its block's lease is lost | partly fixed |
-| [loss-07](bug-loss-07-programs-are-not-fenced.md) | a program that a block or a callable starts is not fenced | partly fixed |
+| [loss-07](bug-loss-07-programs-are-not-fenced.md) | a program that a block or a callable starts is not fenced | fixed |
 | [loss-08](bug-loss-08-executor-writes-on.md) | a cancelled async job goes on writing from its executor | fixed |
 | [loss-09](bug-loss-09-cleared-environment.md) | a job's step under env -i saves after job cancel | fixed |
 | [loss-10](bug-loss-10-nested-runner.md) | a runner inside a cancelled job claims another and saves its result | fixed |
@@ -288,13 +288,13 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
-| [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | open |
-| [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | open |
+| [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
+| [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
 | [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
 | [again-04](bug-again-04-block-in-a-forked-worker.md) | a block in a forked pool worker handed no lease to a spawned process | fixed |
-| [again-05](bug-again-05-forked-initializer.md) | a forked pool's initializer is not fenced | open |
-| [again-06](bug-again-06-thread-of-a-forked-child.md) | a forked child's thread is never let go | open |
-| [again-07](bug-again-07-spawned-process-escapes.md) | a spawned process escapes its fence | open |
+| [again-05](bug-again-05-forked-initializer.md) | a forked pool's initializer is not fenced | fixed |
+| [again-06](bug-again-06-thread-of-a-forked-child.md) | a forked child's thread is never let go | fixed |
+| [again-07](bug-again-07-spawned-process-escapes.md) | a spawned process escapes its fence | fixed |
 | [clients-01](bug-clients-01-dropped-database-stalls-forks.md) | after a database was dropped unclosed, every fork took 5 s | fixed |
 | [clients-02](bug-clients-02-prefix-outcome.md) | `outcome` said "Saved" of a prefix delete that had done only its first step | fixed |
 | [clients-05](bug-clients-05-rejected-cached-keys.md) | rejected keys in the cache were never replaced if their source was slow | fixed |
@@ -309,14 +309,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
 | [fences-01](bug-fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
 | [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
-| [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | partly fixed |
+| [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | fixed |
 | [fences-04](bug-fences-04-program-of-a-forked-child.md) | a forked child's program is refused after the block has returned | fixed |
-| [fences-05](bug-fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | partly fixed |
 | [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | fixed |
 | [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | fixed |
+| [fences-05](bug-fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | fixed |
 | [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | partly fixed |
-| [fences-09](bug-fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | partly fixed |
-| [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | partly fixed |
+| [fences-09](bug-fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | fixed |
+| [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
@@ -408,3 +408,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [known-02](bug-known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |
 | [admin-06](bug-admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | fixed |
 | [admin-08](bug-admin-08-slow-upload-pins-an-erased-value.md) | a slow large write keeps an erased attachment in the bucket | fixed |
+| [forks-01](bug-forks-01-popen-is-a-partial.md) | a block's programs are not fenced if `Popen` has been replaced | fixed |
+| [forks-02](bug-forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
+| [forks-03](bug-forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |

@@ -1,6 +1,6 @@
 # again-01: a failed job's lease stays with a worker's thread
 
-State: open
+State: fixed
 
 Found by: the second tester of the fixes to fences, a model.
 
@@ -8,6 +8,10 @@ Showed: A thread that a process pool's worker started for a job that raised is r
 
 Cause: `leases/handing_on.py` gives the thread the first job's lease for good. It came with the fixes to fences.
 
-No fix has been made. Meanwhile: Write from the work itself.
+Fix: The thread's lease is marked as one that an exception lets go, as in the holder's process. While the worker has
+work in hand, its threads are also fenced by that work's leases.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: The variable has the new fields `ending_at` and `is_certain`, which 0.2.0 ignores.
+
+Test: `test_a_workers_thread_outlasts_the_block_that_raised_and_is_fenced_by_the_next` in
+`tests/leases/test_handed_on_work.py`.

@@ -1,6 +1,6 @@
 # again-05: a forked pool's initializer is not fenced
 
-State: open
+State: fixed
 
 Found by: the second tester of the fixes to fences, a model.
 
@@ -8,6 +8,10 @@ Showed: A process pool's initializer is not fenced.
 
 Cause: The pool forks with the open blocks cleared. It came with the fixes to fences.
 
-No fix has been made. Meanwhile: Write from submitted work.
+Fix: The initializer of any pool is fenced as a thread of the block that made the pool is, in the workers that start
+while that block is open. A later worker serves other work, and a refusal would break its pool.
 
-Test: `test_a_forked_pools_initializer_is_fenced`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_a_lost_block_does_not_refuse_the_initializer_of_a_later_worker` and
+`test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`.

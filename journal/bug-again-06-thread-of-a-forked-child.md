@@ -1,6 +1,6 @@
 # again-06: a forked child's thread is never let go
 
-State: open
+State: fixed
 
 Found by: the second tester of the fixes to fences, a model.
 
@@ -9,7 +9,8 @@ Showed: A program that a thread of a block's forked child starts is refused even
 Cause: Before a fork, no deadline file is made for the leases that a thread only borrows. It came with the fixes to
 fences.
 
-No fix has been made. Meanwhile: Start it from the child's main thread.
+Fix: A block has one deadline file for all of its work, and its recorded ending says which work is let go.
 
-Test: `test_a_program_of_a_forked_childs_thread_is_let_go_when_the_block_returns`, in `tests/known_issues/`, expected to
-fail.
+Cost: None known.
+
+Test: `test_work_that_was_let_go_is_saved` in `tests/leases/test_wrapped_library.py`.

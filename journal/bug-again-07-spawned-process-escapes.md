@@ -1,6 +1,6 @@
 # again-07: a spawned process escapes its fence
 
-State: open
+State: fixed
 
 Found by: the second tester of the fixes to fences, a model.
 
@@ -9,6 +9,9 @@ its own `env`.
 
 Cause: Spawning hands on only the block's certain leases, and only in `os.environ`.
 
-No fix has been made. Meanwhile: Spawn from the block itself, and keep the environment.
+Fix: A spawned process gets what a program would. It wraps the standard library in turn, and gives its blocks' leases to
+a program whose `env` lacks the variable.
 
-Test: `test_a_process_that_a_blocks_thread_spawns_is_fenced`, in `tests/known_issues/`, expected to fail.
+Cost: None known.
+
+Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`.

@@ -7,10 +7,21 @@ Found by: the tester of the fixes to fences, a model.
 Showed: A block does not fence programs that it starts by `from os import system` or under uvloop, or a
 `multiprocessing.Pool` whose module is first loaded inside it.
 
-Cause: `leases/handing_on.py` wraps only what is loaded, under its usual name, when the lease is taken.
+Cause: Only what was loaded when the lease was taken was wrapped, under its usual name.
 
-Fix: The modules of pools are loaded with the first lease, as for fences-11.
+Fix: The modules of pools are loaded with the first lease. The built-ins that start programs are replaced in every
+module that holds them, under any name. uvloop starts programs in C, so its two methods are wrapped.
 
-Still open: `from os import system` and uvloop. Meanwhile: Use `subprocess`.
+Cost: The first lease looks through all modules' names, and loads uvloop if it is installed.
 
-Test: `test_a_program_that_is_started_by_an_imported_system_is_fenced`, in `tests/known_issues/`, expected to fail.
+Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`, and
+`test_the_work_of_a_lost_lease_is_refused` in `tests/leases/test_wrapped_library.py`.
+
+Still open: `os.system` or `os.posix_spawn` that was put in an object before the process's first lease, as in a
+`partial` or a default argument, hands nothing on. Nor does a C library that starts a program itself. In
+`tests/known_issues/`, `test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced` is expected to fail.
+
+Failed attempt: An audit hook sees those calls of Python's, but cannot change their arguments. One that set the variable
+by `putenv` gave 150 of 1,000 programs the other thread's lease, with two threads, and has no event after the call at
+which to unset it. A hook that refuses the call would break programs that never write. A program cannot find its block
+by ancestry either, since `command &` leaves it no ancestor.

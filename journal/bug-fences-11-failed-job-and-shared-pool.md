@@ -12,6 +12,6 @@ Cause: The workers inherited that lease for good.
 Fix: A pool's spawned workers inherit none: each piece of work brings its own. The modules of pools are loaded with the
 first lease, so that none is missed.
 
-Cost: Those imports. A spawned pool's initializer is not fenced by the block that makes the pool.
+Cost: Those imports. For initializers, see again-05.
 
 Test: `test_a_pool_outlasts_the_block_that_made_it_and_raised` in `tests/leases/test_handed_on_work.py`.

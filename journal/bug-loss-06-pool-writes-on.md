@@ -23,3 +23,8 @@ Test: `test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing` in `t
 Still open: A worker that began before a lease's block, and is fed through a queue, can still write after the lease is
 lost. In `tests/known_issues/`, `test_a_worker_that_is_fed_through_a_queue_saves_nothing_once_the_lease_is_lost` is
 expected to fail.
+
+Failed attempt: A queue that tagged each item with its sender's blocks, and fenced whoever took it, did refuse this
+write. It also refused a thread that had only taken a report from the block, and then made a write of its own. The two
+programs make the same calls in the same order, so no rule can refuse one and save the other. Nor can a list or a
+`SimpleQueue` be wrapped.

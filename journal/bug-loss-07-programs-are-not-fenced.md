@@ -1,6 +1,6 @@
 # loss-07: a program that a block or a callable starts is not fenced
 
-State: partly fixed
+State: fixed
 
 Found by: the suspects tester, a model.
 
@@ -8,15 +8,13 @@ Showed: A paused holder's child overwrote the next holder's record, and a callab
 
 Cause: Only `lock` and `work` told their commands of the lease.
 
-Fix: `subprocess`, `os.system` and `multiprocessing` pass on a block's lease in `BUCKETLOG_FENCES`. The block keeps a
-deadline file from the first such program on, and removes it if it returns with the lease held, which lets them go. A
-direct `os.posix_spawn` or `os.spawn*` is not wrapped.
+Fix: A block's lease is passed on in `BUCKETLOG_FENCES`, and the block keeps a deadline file from its first program on.
+The first fix wrapped `Popen` and `os.system`, and missed `os.posix_spawn` and `os.spawn*`. Now `leases/programs.py`
+replaces the built-in functions that all of them end in. fences-08 has what is left of those.
 
 Cost: One thread and two small files for a block that starts a program. The files of one that ends badly stay for 30
-days. The variable has a new field, `is_block`.
+days. It relies on the private `subprocess._fork_exec`. A holder that replaces itself by `os.exec*` hands nothing on,
+since its block is gone.
 
-Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` and
-`test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing` in `tests/leases/test_handed_on_work.py`.
-
-Still open: A program that a lease's block or a job's callable starts by `os.posix_spawn` or `os.spawn*` is not fenced.
-In `tests/known_issues/`, `test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing` is expected to fail.
+Test: `test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing` and
+`test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`.

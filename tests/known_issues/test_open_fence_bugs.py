@@ -1,12 +1,10 @@
 """Open bugs in which work is fenced by too few leases, or by too many."""
 
 import asyncio
-import os
 import threading
 from contextlib import suppress
 
 import pytest
-from cli.shell import COMMAND
 from open_bugs import expect, open_bug
 
 import bucketlog
@@ -42,22 +40,6 @@ async def test_a_worker_that_is_fed_through_a_queue_saves_nothing_once_the_lease
             return (await b.db.get("site")).value
 
     expect(await b.run(take_over()) == "new", "the first holder's work overwrote the second's")
-
-
-@open_bug("loss-07")
-def test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing(cli):
-    ended = threading.Event()
-
-    def job(_):
-        cli("job", "cancel", "x", env={"BUCKETLOG_FENCES": ""})
-        os.waitpid(os.posix_spawn(COMMAND[0], [*COMMAND, "-C", str(cli.folder), "put", "k", "1"], os.environ), 0)
-        ended.set()
-
-    with bucketlog.open(cli.folder, max_staleness=0) as db:
-        db.jobs.submit("job", id="x")
-        db.work({"job": job}, until_idle=True)
-        assert ended.wait(120) and db.jobs.show("x").state == "cancelled"
-        expect(not db.get("k"), "the program saved a write after the cancel")
 
 
 @open_bug("job-30", always_shows=False)

@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import os
 import pickle
+import queue
 import shlex
 import shutil
 import signal
@@ -12,19 +13,25 @@ import sys
 import threading
 import time
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from functools import partial
 from multiprocessing.pool import ThreadPool
+from os import system as imported_system
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
 import bucketlog
 from bucketlog import LeaseLost
 from bucketlog.bucket.credentials import Resolver
+from bucketlog.jobs.attempt import LiveAttempt
 from bucketlog.leases import block_notes
 from bucketlog.leases.grants import closing
+from bucketlog.protocol.documents import build_request
+
+SPAWNING = multiprocessing.get_context("spawn")
 
 # It writes `key` once the file `go` exists, and leaves how that ended in a file of the key's name.
 STEP = """
@@ -35,6 +42,7 @@ while not (folder / "go").exists():
     time.sleep(0.01)
 try:
     with bucketlog.open(folder, follow=False) as db:
+        (folder / f"{key}.sending").touch()
         said = db.put(str(key), 1) and "saved"
 except bucketlog.Error as error:
     said = type(error).__name__
@@ -71,15 +79,34 @@ def started(worker):
     return worker.join
 
 
+def run_without_the_variable(words):
+    subprocess.run(words, env={name: value for name, value in os.environ.items() if name != "BUCKETLOG_FENCES"})
+
+
+def running_loop(stack, make=asyncio.new_event_loop):
+    stack.callback((loop := make()).close)
+    stack.callback(started(threading.Thread(target=loop.run_forever)))
+    stack.callback(loop.call_soon_threadsafe, loop.stop)
+    return loop
+
+
+async def run_in_loop(words, **options):
+    await (await asyncio.create_subprocess_exec(*words, **options)).wait()
+
+
 def ways_to_hand_on(way, stack):
     """Pools are made first, and are shared by all blocks."""
-    spawning = multiprocessing.get_context("spawn")
     if way.startswith("process pool"):
         pool = stack.enter_context(ProcessPoolExecutor(2, multiprocessing.get_context(way.split()[-1])))
-    elif way == "multiprocessing pool":
-        pool = stack.enter_context(spawning.Pool(2))
+    elif "loop" in way:
+        loop = running_loop(stack, uvloop.new_event_loop if "uvloop" in way else asyncio.new_event_loop)
+    elif way in ("multiprocessing pool", "os.system in a new worker"):
+        pool = stack.enter_context(SPAWNING.Pool(2))
     else:
         pool = stack.enter_context((ThreadPool if way == "ThreadPool" else ThreadPoolExecutor)(2))
+
+    def in_loop(work):
+        stack.callback(asyncio.run_coroutine_threadsafe(work, loop).result)
 
     def hand_on(folder, key):
         work, words = partial(step, folder, key), argv(folder, key)
@@ -91,7 +118,7 @@ def ways_to_hand_on(way, stack):
             case "thread":
                 stack.callback(started(threading.Thread(target=work)))
             case "spawned process":
-                stack.callback(started(spawning.Process(target=work)))
+                stack.callback(started(SPAWNING.Process(target=work)))
             case "program":
                 stack.enter_context(subprocess.Popen(words))
             case "program with its own variables":
@@ -103,6 +130,38 @@ def ways_to_hand_on(way, stack):
                 stack.enter_context(subprocess.Popen(["env", "-u", "BUCKETLOG_FENCES", *words]))
             case "os.system":
                 os.system(f"{shlex.join(words)} &")
+            case "imported system":
+                imported_system(f"{shlex.join(words)} &")
+            case "os.system in a new worker":
+                pool.apply_async(os.system, [shlex.join(words)])
+            case "posix_spawn" | "posix_spawnp":
+                stack.callback(os.waitpid, getattr(os, way)(words[0], words, os.environ), 0)
+            case "spawnv":
+                stack.callback(os.waitpid, os.spawnv(os.P_NOWAIT, words[0], words), 0)
+            case "spawnvpe":
+                stack.callback(os.waitpid, os.spawnvpe(os.P_NOWAIT, words[0], words, os.environ), 0)
+            case "program that keeps descriptors":
+                stack.enter_context(subprocess.Popen(words, close_fds=False))
+            case "task in a loop":
+                in_loop(asyncio.to_thread(work))
+            case "program in a loop" | "program in uvloop":
+                in_loop(run_in_loop(words))
+            case "program in uvloop with its own variables":
+                in_loop(run_in_loop(words, env=dict(os.environ)))
+            case "process by fork" | "process by forkserver":
+                stack.callback(started(multiprocessing.get_context(way.split()[-1]).Process(target=work)))
+            case "process that a thread spawns":
+                started(threading.Thread(target=(process := SPAWNING.Process(target=work)).start))()
+                stack.callback(process.join)
+            case "spawned process's program without the variable":
+                stack.callback(started(SPAWNING.Process(target=run_without_the_variable, args=[words])))
+            case "initializer by fork" | "initializer by spawn":
+                context = multiprocessing.get_context(way.split()[-1])
+                stack.enter_context(ProcessPoolExecutor(1, context, work)).submit(int)
+            case "initializer of a multiprocessing pool":
+                stack.enter_context(SPAWNING.Pool(1, work))
+            case "initializer of a thread pool":
+                stack.enter_context(ThreadPoolExecutor(1, initializer=work)).submit(int)
             case _:
                 pool.submit(work)
 
@@ -121,7 +180,27 @@ TOLD_APART = [
     "program with its own variables",
     *["program that clears its own variables", "program that clears its child's variables"] * (sys.platform == "linux"),
     "os.system",
+    "imported system",
+    "os.system in a new worker",
+    "posix_spawn",
+    "posix_spawnp",
+    "spawnv",
+    "spawnvpe",
+    "program that keeps descriptors",
+    "task in a loop",
+    "program in a loop",
+    "program in uvloop",
+    "program in uvloop with its own variables",
+    "process pool by forkserver",
+    "process by fork",
+    "process by forkserver",
+    "process that a thread spawns",
+    "spawned process's program without the variable",
+    "initializer by fork",
+    "initializer by spawn",
+    "initializer of a multiprocessing pool",
 ]
+MAY_BE_ANYONES = ["thread", "initializer of a thread pool"]
 
 
 @pytest.fixture
@@ -160,7 +239,7 @@ def test_ending_one_of_two_leases_refuses_its_work_and_no_other(db, stack, tmp_p
     assert [wait_for(tmp_path / name) for name in leases] == ["LeaseLost", "saved"]
 
 
-@pytest.mark.parametrize("way", [*TOLD_APART, "thread"])
+@pytest.mark.parametrize("way", [*TOLD_APART, *MAY_BE_ANYONES])
 def test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing(db, stack, tmp_path, way):
     hand_on = ways_to_hand_on(way, stack)
     with pytest.raises(LeaseLost), db.lease("x") as lease:
@@ -188,7 +267,7 @@ def test_a_block_that_returns_lets_its_work_go_and_one_that_raises_only_threads(
     assert raises or not list(tmp_path.glob(".bucketlog/leases/block-*"))
 
 
-@pytest.mark.parametrize("way", ["thread pool", "program"])
+@pytest.mark.parametrize("way", ["thread pool", "program", "imported system", "spawnv", "program in uvloop"])
 def test_work_that_is_started_unfenced_is_no_part_of_the_block(db, stack, tmp_path, way):
     hand_on = ways_to_hand_on(way, stack)
     with pytest.raises(LeaseLost), db.lease("x") as lease:
@@ -224,6 +303,165 @@ def test_the_look_up_of_credentials_gets_no_lease(db):
 def test_os_system_can_still_be_pickled(db):
     with db.lease("x"):
         assert pickle.loads(pickle.dumps(os.system)) is os.system
+
+
+def test_a_blocks_program_gets_what_putenv_has_set(db):
+    os.putenv("SET_BY_PUTENV", "1")
+    try:
+        with db.lease("x"):
+            assert subprocess.check_output("echo $SET_BY_PUTENV", shell=True) == b"1\n"
+    finally:
+        os.unsetenv("SET_BY_PUTENV")
+
+
+def test_a_program_starts_with_a_damaged_variable_and_saves_nothing(db, tmp_path):
+    (tmp_path / "go").touch()
+    with db.lease("x"):
+        subprocess.run(argv(tmp_path, "k"), env=os.environ | {"BUCKETLOG_FENCES": "["}, check=True)
+    assert wait_for(tmp_path / "k") == "LeaseLost"
+
+
+def test_a_program_starts_inside_many_nested_leases_and_is_fenced(db, tmp_path):
+    (tmp_path / "go").touch()
+    with pytest.raises(LeaseLost), ExitStack() as stack:
+        leases = [stack.enter_context(db.lease(f"{number:0200}", ttl=300)) for number in range(350)]
+        subprocess.run(argv(tmp_path, "held"), check=True)
+        close_behind_its_back(db, leases[0])
+        subprocess.run(argv(tmp_path, "late"), check=True)
+    assert [wait_for(tmp_path / key) for key in ("held", "late")] == ["saved", "LeaseLost"]
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_lost_block_does_not_refuse_the_initializer_of_a_later_worker(db, stack, tmp_path, method):
+    with pytest.raises(LeaseLost), db.lease("x") as lease:
+        context = multiprocessing.get_context(method)
+        pool = stack.enter_context(ProcessPoolExecutor(1, context, step, (tmp_path, "later")))
+        close_behind_its_back(db, lease)
+    (tmp_path / "go").touch()
+    with db.lease("y"):
+        pool.submit(int).result()
+    assert wait_for(tmp_path / "later") == "saved"
+
+
+KEPT_THREAD = queue.Queue()
+
+
+def start_a_kept_thread():
+    def serve():
+        while True:
+            step(*KEPT_THREAD.get())
+
+    threading.Thread(target=serve, daemon=True).start()
+
+
+def use_the_kept_thread(folder, key):
+    KEPT_THREAD.put((folder, key))
+    return wait_for(folder / key)
+
+
+def test_a_workers_thread_outlasts_the_block_that_raised_and_is_fenced_by_the_next(db, stack, tmp_path):
+    pool = stack.enter_context(ProcessPoolExecutor(1, SPAWNING))
+    (tmp_path / "go").touch()
+    with suppress(ValueError), db.lease("x"):
+        pool.submit(start_a_kept_thread).result()
+        raise ValueError
+    with pytest.raises(LeaseLost), db.lease("y") as lease:
+        said = [pool.submit(use_the_kept_thread, tmp_path, "held").result()]
+        close_behind_its_back(db, lease)
+        said.append(pool.submit(use_the_kept_thread, tmp_path, "late").result())
+    assert [*said, pool.submit(use_the_kept_thread, tmp_path, "free").result()] == ["saved", "LeaseLost", "saved"]
+
+
+def test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing(db, tmp_path):
+    def job(_):
+        with db.unfenced():
+            db.jobs.cancel("x")
+        os.waitpid(os.posix_spawn(sys.executable, argv(tmp_path, "late"), os.environ), 0)
+
+    (tmp_path / "go").touch()
+    db.jobs.submit("job", id="x")
+    db.work({"job": job}, until_idle=True)
+    assert wait_for(tmp_path / "late") == "LeaseLost"
+
+
+@pytest.mark.parametrize("way", ["thread pool", "thread", "program", "process by fork"])
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_a_write_during_the_release_is_saved_only_if_the_lease_was_held(db, stack, tmp_path, way, is_broken):
+    hand_on, checkout = ways_to_hand_on(way, stack), db._inner._checkout
+    with pytest.raises(LeaseLost) if is_broken else nullcontext(), db.lease("x") as lease:
+        hand_on(tmp_path, "late")
+        wait_for(tmp_path / "late.up")
+        held, finish = lease._lease, lease._lease.finish
+
+        async def finish_slowly():
+            await (checkout.commit(closing(held.grant)) if is_broken else finish())
+            (tmp_path / "go").touch()
+            await asyncio.to_thread(wait_for, tmp_path / "late.sending")
+            for _ in range(20):  # a write that does not wait for the release is over by then
+                await checkout.commit(build_request(put={"pace": 1}))
+            await finish()
+
+        held.finish = finish_slowly
+    assert wait_for(tmp_path / "late") == ("LeaseLost" if is_broken else "saved")
+
+
+@pytest.mark.parametrize("way", ["thread pool", "thread", "program"])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_callables_work_is_let_go_only_if_its_result_is_taken(db, stack, tmp_path, monkeypatch, way, is_cancelled):
+    hand_on = ways_to_hand_on(way, stack)
+
+    async def before_saving(_):
+        if is_cancelled:
+            await db._inner.jobs.cancel("x")
+
+    monkeypatch.setattr(LiveAttempt, "_keep_output", before_saving)
+    db.jobs.submit("job", id="x")
+    db.work({"job": lambda _: hand_on(tmp_path, "late")}, until_idle=True)
+    (tmp_path / "go").touch()
+    assert db.jobs.show("x").state == ("cancelled" if is_cancelled else "done")
+    assert wait_for(tmp_path / "late") == ("LeaseLost" if is_cancelled else "saved")
+
+
+def count_until_go(folder, key):
+    with bucketlog.open(folder, follow=False) as db:
+        count = db.add(key)
+        (folder / f"{key}.up").touch()
+        while not (folder / "go").exists():
+            assert db.add(key) == (count := count + 1)
+
+
+@pytest.mark.parametrize("pool_type", [ThreadPoolExecutor, partial(ProcessPoolExecutor, mp_context=SPAWNING)])
+@pytest.mark.parametrize("form", ["lease", "job"])
+def test_work_that_writes_through_its_blocks_return_saves_each_write_once(db, stack, tmp_path, pool_type, form):
+    pool, counting = stack.enter_context(pool_type(2)), []
+
+    def block(_=None):
+        counting.extend(pool.submit(count_until_go, tmp_path, key) for key in "ab")
+        wait_for(tmp_path / "a.up"), wait_for(tmp_path / "b.up")
+
+    if form == "lease":
+        with db.lease("x"):
+            block()
+    else:
+        db.jobs.submit("job")
+        db.work({"job": block}, until_idle=True)
+    (tmp_path / "go").touch()
+    assert [work.exception() for work in counting] == [None, None]
+
+
+def test_a_block_that_raises_just_after_a_break_lets_no_thread_go(db, stack, tmp_path):
+    with suppress(ValueError), db.lease("x") as lease:
+        ways_to_hand_on("thread", stack)(tmp_path, "late")
+        held, abandon = lease._lease, lease._lease.abandon
+
+        async def abandon_after_a_break():
+            await db._inner._checkout.commit(closing(held.grant))
+            await abandon()
+
+        held.abandon = abandon_after_a_break
+        raise ValueError
+    (tmp_path / "go").touch()
+    assert wait_for(tmp_path / "late") == "LeaseLost"
 
 
 def test_a_block_that_returns_lets_go_the_program_of_a_forked_child(db, stack, tmp_path):
@@ -288,7 +526,7 @@ def test_a_lost_lease_fences_what_follows_from_its_work(db, stack, tmp_path, way
         elif way == "apply_async":
             threads.apply_async(wait_for, [begun], callback=lambda _: step(tmp_path, "late"))
         elif way == "a worker's program":
-            pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+            pool = stack.enter_context(ProcessPoolExecutor(1, SPAWNING))
             pool.submit(subprocess.run, argv(tmp_path, "late"))
         else:
             stack.enter_context(subprocess.Popen(argv(tmp_path, "late")))

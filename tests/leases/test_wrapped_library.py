@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +13,17 @@ from unittest import mock
 import bucketlog
 with bucketlog.open(follow=False) as db, mock.patch("subprocess.Popen"), db.lease("deploy"):
     print("True")
+"""
+FAKED = """
+import subprocess, bucketlog
+
+class Fake:
+    def __init__(self, words, **options):
+        print(not options)
+
+subprocess.Popen = Fake
+with bucketlog.open(follow=False) as db, db.lease("deploy"):
+    subprocess.Popen(["deploy"])
 """
 IN_A_FORKED_WORKER = """
 import multiprocessing, os, bucketlog
@@ -33,9 +45,51 @@ if __name__ == "__main__":
 """
 
 
-@pytest.mark.parametrize("program", [MOCKED, IN_A_FORKED_WORKER], ids=["Popen is mocked", "in a forked worker"])
+@pytest.mark.parametrize(
+    "program", [MOCKED, FAKED, IN_A_FORKED_WORKER], ids=["Popen is mocked", "Popen is faked", "in a forked worker"]
+)
 def test_a_lease_is_taken_and_handed_on(program, url, tmp_path):
     bucketlog.init(url, tmp_path)
     (tmp_path / "program.py").write_text(program)
     done = subprocess.run([sys.executable, "program.py"], cwd=tmp_path, capture_output=True, text=True, timeout=120)
     assert done.stdout == "True\n", done.stderr
+
+
+@pytest.fixture
+def saves(url, tmp_path, monkeypatch):
+    """Whether the work of that one of `fence_programs` is saved."""
+
+    def run(program):
+        command = [sys.executable, Path(__file__).with_name("fence_programs.py"), program]
+        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=200)
+        assert done.returncode == 0 and (tmp_path / "tried").exists(), done.stderr
+        with bucketlog.open(tmp_path / "other", max_staleness=0, follow=False) as db:
+            return db.get("k").exists
+
+    monkeypatch.setenv("BUCKETLOG_CACHE", "off")
+    bucketlog.init(url, tmp_path)
+    bucketlog.join(url, tmp_path / "other")
+    return run
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "system_bound_early",
+        "system_was_mocked",
+        "system_is_traced",
+        "popen_is_a_partial",
+        "deadline_file_deleted",
+        "leases_folder_made_again",
+        "holder_dies_as_it_releases",
+        "forked_initializer",
+        "spawned_by_a_thread",
+    ],
+)
+def test_the_work_of_a_lost_lease_is_refused(saves, program):
+    assert not saves(program)
+
+
+@pytest.mark.parametrize("program", ["unfenced_in_a_worker", "unfenced_in_a_program", "thread_of_a_forked_child"])
+def test_work_that_was_let_go_is_saved(saves, program):
+    assert saves(program)

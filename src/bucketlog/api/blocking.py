@@ -241,6 +241,7 @@ class Database(Writes):
             granted.append(lease := await self._inner._acquire(name, ttl, wait))
             return lease
 
+        block = None
         try:
             lease = self._thread.run(acquire())
             with inside(block := new_block(checkout, lease)):
@@ -251,10 +252,13 @@ class Database(Writes):
             if granted and self._inner._open_checkout:
                 self._thread.run(granted[0].abandon())
             raise
-        if not self._inner._open_checkout:
-            lease.check()
-        with block.releasing():
+        else:
+            if not self._inner._open_checkout:
+                lease.check()
             self._thread.run(lease.finish())
+        finally:
+            if block:
+                block.settle(was_held=not lease.was_lost_at_end)
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

@@ -38,7 +38,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
-from bucketlog.leases.fences import ambient_fences, fenced_by, inside, new_block, own_fences
+from bucketlog.leases.fences import ambient_fences, inside, new_block, own_fences, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
 from bucketlog.protocol.divergence import require_kept
 from bucketlog.protocol.documents import (
@@ -320,22 +320,25 @@ class AsyncDatabase(AsyncWrites):
         """
         checkout = self._checkout
         lease = await self._acquire(name, ttl, wait)
+        block = new_block(checkout, lease)
         try:
-            with inside(block := new_block(checkout, lease)):
+            with inside(block):
                 yield AsyncLease(checkout, lease)
                 await lease.goes_on_after(0)  # one that is only suspended is not lost
         except BaseException:
             await lease.abandon()
             raise
-        with block.releasing():
+        else:
             await lease.finish()
+        finally:
+            block.settle(was_held=not lease.was_lost_at_end)
 
     def unfenced(self) -> AbstractContextManager[None]:
         """A block whose writes to this store are no part of the work under any lease that this process holds.
 
         It is a plain `with`, and covers this thread or task and the tasks that it starts.
         """
-        return fenced_by(self._checkout, None)
+        return unfenced(self._checkout)
 
     async def leases(self, *, offline: bool = False) -> list[LeaseInfo]:
         """The open grants at a current commit, or `offline` in the local copy, in order of kind and name."""

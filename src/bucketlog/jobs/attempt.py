@@ -181,6 +181,7 @@ class LiveAttempt:
         self._stop.set()
 
     def _end_fences(self) -> None:
+        self._ending.settle(was_held=False)
         self._custody.lease.deadline.end("its attempt has ended")
         if self._custody.tenure:
             self._custody.tenure.end("its job has ended")
@@ -446,7 +447,9 @@ class LiveAttempt:
 
         stored = await custody.close(completion, has_result=result is not None)
         taken = custody.claim.attempt("lost", None, error="Its lease ended, and the job is no longer this runner's.")
-        return next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
+        attempt = next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
+        self._ending.settle(was_held=attempt.outcome not in ("cancelled", "lost"))
+        return attempt
 
     def _after(self, stored: JobRecord, attempt: Attempt) -> JobRecord:
         definition, kept_from = self._definition, self._checkout.client.clock.latest()

@@ -24,7 +24,8 @@ from bucketlog.jobs.result_file import ResultFile, split_result
 from bucketlog.jobs.stand_in import NoTimeout, StandIn
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
-from bucketlog.leases.fences import entered_fences, fenced_by
+from bucketlog.leases.blocks import Block
+from bucketlog.leases.fences import entered_fences, inside, new_block
 from bucketlog.leases.holder import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
 from bucketlog.protocol.documents import encode_value
@@ -54,6 +55,12 @@ class Ending(Struct):
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
+    block: Block | None = None  # of a callable
+
+    def settle(self, was_held: bool) -> None:
+        """Work that a callable left running is let go only once the log has taken the attempt's end."""
+        if self.block:
+            self.block.settle(was_held)
 
     def note_raised(self, error: BaseException) -> None:
         self.error = f"It raised {type(error).__name__}."
@@ -162,7 +169,8 @@ class Executor:
             if not await tenure.goes_on_after(0):
                 return
             try:
-                with on_clock(tenure.clock), fenced_by(self._checkout, tenure):
+                with on_clock(tenure.clock), inside(block := new_block(self._checkout, tenure)):
+                    ending.block = block
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
                     else:

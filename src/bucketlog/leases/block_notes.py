@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment
+from bucketlog.leases.endings import BlockEnding, reserve_ending, write_ending
 from bucketlog.leases.notes import Stamp, marker_of, remove_note, write_note
 from bucketlog.local.disk import Descriptor
 
@@ -34,16 +35,25 @@ class BlockNote:
         self._lease, self._env = lease, env
         self._lock, self._ended = threading.Lock(), threading.Event()
         self._written: Stamp | None = None
+        self._is_undecided = False
+        self.ending_at = reserve_ending(self.path)
         self._write(lease.stamp())
         self._marker = Descriptor(marker_of(self.path), os.O_WRONLY | os.O_CREAT)
         fcntl.flock(self._marker.number, fcntl.LOCK_EX)  # a suspended program waits only while it is held
         env.start_thread("bucketlog deadlines", self._keep_current)
 
-    def end(self, lets_go: bool) -> None:
+    def await_ending(self) -> None:
+        """Before the release. Programs that it refuses then wait to hear whether they are let go."""
+        with self._lock:
+            self._is_undecided = True
+            write_ending(self.path, self.ending_at, BlockEnding.UNDECIDED)
+
+    def end(self, ending: BlockEnding) -> None:
         """Unless it lets them go, its programs can save nothing more."""
         with self._lock:
             self._ended.set()
-            if lets_go:
+            write_ending(self.path, self.ending_at, ending)
+            if ending is BlockEnding.RETURNED:
                 _remove(self.path)
             else:
                 with suppress(OSError):
@@ -57,8 +67,9 @@ class BlockNote:
     def _keep_current(self) -> None:
         while not self._ended.wait(_LOOK_S):
             with self._lock, suppress(OSError):  # the disk may recover in time
-                if not self._ended.is_set():
-                    self._write(self._lease.stamp())
+                stamp = self._lease.stamp()
+                if not self._ended.is_set() and (stamp.deadline or not self._is_undecided):  # a release is no loss
+                    self._write(stamp)
 
     def _write(self, stamp: Stamp) -> None:
         if stamp != self._written:

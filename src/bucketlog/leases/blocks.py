@@ -1,17 +1,18 @@
 """The blocks of Python that run under leases, and which of them the current thread or task works for."""
 
+import asyncio
 import mmap
 import os
 import threading
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable
+from contextlib import suppress
 from contextvars import ContextVar
-from enum import IntEnum
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Final, NamedTuple
 
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import LeaseLost
 from bucketlog.job_clock import current_clock
+from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
@@ -19,11 +20,8 @@ from bucketlog.leases.parents import ParentLease
 if TYPE_CHECKING:
     from bucketlog.leases.block_notes import BlockNote
 
-
-class _Ending(IntEnum):
-    NONE = 0  # it is open, or its lease was lost
-    RAISED = 1
-    RETURNED = 2
+_LOOK_S: Final = 0.01  # a write may wait on any loop, or in a forked child
+_LONGEST_WAIT_S: Final = 120.0  # the release may need an event loop that is blocked, waiting for this very write
 
 
 class Block:
@@ -33,10 +31,12 @@ class Block:
         self.scope, self.fence = scope, fence
         self.clock = current_clock()
         self.pid = os.getpid()
+        self.is_open = True
         self._ending: bytearray | mmap.mmap = bytearray(1)
+        self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
-        self._notes: dict[bool, BlockNote] = {}
-        self._is_open = True
+        self._note: BlockNote | None = None
+        self._is_settled = False
         self._lock = threading.RLock()
 
     @property
@@ -45,30 +45,43 @@ class Block:
         return self.pid == os.getpid() or self.binds(is_certain=False)
 
     def binds(self, is_certain: bool) -> bool:
-        """Whether it fences work outside itself. What is certainly its own is not let go by an exception."""
-        return self._ending[0] < (_Ending.RETURNED if is_certain else _Ending.RAISED)
+        """Whether it fences work outside itself."""
+        return not BlockEnding(self._ending[0]).lets_go(is_certain)
 
     def end(self, error: BaseException | None) -> None:
-        if self.fence and self.pid == os.getpid():
-            with self._lock:
-                self._is_open = False
-                with suppress(LeaseLost):
-                    self.fence.check()
-                    if not isinstance(error, LeaseLost):  # the log may have said so before the holder has noticed
-                        self._ending[0] = _Ending.RETURNED if error is None else _Ending.RAISED
-                for is_certain, note in self._notes.items():
-                    note.end(lets_go=not self.binds(is_certain))
+        """Its work stays bound until `settle`, since only the log knows whether the lease is still held."""
+        if not (self.fence and self.pid == os.getpid()):
+            return
+        with self._lock:
+            self.is_open = False
+            try:
+                self.fence.check()
+            except LeaseLost as loss:
+                error = loss
+            if isinstance(error, LeaseLost):  # the log may have said so before the holder has noticed
+                self.settle(was_held=False)
+            elif not self._is_settled:
+                self._ending_if_held = BlockEnding.RETURNED if error is None else BlockEnding.RAISED
+                self._ending[0] = BlockEnding.UNDECIDED
+                if self._note:
+                    self._note.await_ending()
 
-    @contextmanager
-    def releasing(self) -> Iterator[None]:
-        """After it has ended. The release may be the first to hear of a loss, and then its work is bound again."""
-        try:
-            yield
-        except LeaseLost as error:
-            if self.pid == os.getpid():
-                self._ending[0] = _Ending.NONE
-                self.end(error)
-            raise
+    def settle(self, was_held: bool) -> None:
+        """Once the release is over. Only the first call counts."""
+        with self._lock:
+            if self.pid == os.getpid() and not self._is_settled:
+                self._is_settled = True
+                self._ending[0] = ending = self._ending_if_held if was_held else BlockEnding.NONE
+                if self._note:
+                    self._note.end(ending)
+
+    async def settled(self) -> None:
+        """Returns at once while it is open, and if its holder has died."""
+        give_up_at = self._env.now() + _LONGEST_WAIT_S
+        with suppress(OSError):
+            while self._ending[0] == BlockEnding.UNDECIDED and self._env.now() < give_up_at:
+                os.kill(self.pid, 0)
+                await asyncio.sleep(_LOOK_S)
 
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
         """For another process. Empty once it binds no more."""
@@ -78,23 +91,27 @@ class Block:
             if not (self.fence and self.binds(is_certain)):
                 return []
             name, generation = self.fence.key.removeprefix(lease_key("")).decode(), self.fence.generation
-            if is_certain not in self._notes and self._is_open and isinstance(self.fence, Stamped):
+            if not (self._note or self._is_settled) and isinstance(self.fence, Stamped):
                 with suppress(OSError):
-                    self._notes[is_certain] = BlockNote(self._folder, self.fence, self._env)
-            note = self._notes.get(is_certain)
-            return [ParentLease(self.store_id, name, generation, str(note.path) if note else "", is_block=True)]
+                    self._note = BlockNote(self._folder, self.fence, self._env)
+                    if not self.is_open:
+                        self._note.await_ending()
+            path, ending_at = (str(self._note.path), self._note.ending_at) if self._note else ("", None)
+            return [ParentLease(self.store_id, name, generation, path, True, ending_at, is_certain)]
 
     def share_ending(self) -> None:
         """Before a fork."""
         with self._lock:
-            if self._is_open and isinstance(self._ending, bytearray):
-                self._ending = mmap.mmap(-1, 1)
+            if not self._is_settled and isinstance(self._ending, bytearray):
+                shared = mmap.mmap(-1, 1)
+                shared[0] = self._ending[0]
+                self._ending = shared
 
     def note_fork(self, fence: Fence | None) -> None:
         """In the child."""
         self.fence, self.clock, self._lock = fence, None, threading.RLock()
-        for note in self._notes.values():
-            note.disown()
+        if self._note:
+            self._note.disown()
 
 
 class Origin(NamedTuple):
@@ -109,6 +126,7 @@ class Origin(NamedTuple):
 entered: ContextVar[tuple[Block, ...]] = ContextVar("bucketlog_fences", default=())
 origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  # noqa: B039
 open_blocks: dict[Block, None] = {}
+worked_for: list[ParentLease] = []  # in a pool's worker, the leases of the work in hand
 
 
 def own_blocks() -> list[Block]:
@@ -133,7 +151,14 @@ def likely_blocks() -> list[Block]:
 def blocks_as_parents(borrowed: Iterable[Block] = ()) -> list[ParentLease]:
     """For a process that the caller starts: its own, and those `borrowed`."""
     own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
-    return [*origin.get().parents, *own, *(it for block in borrowed for it in block.as_parent(is_certain=False))]
+    handed = without_opted_out(origin.get().parents)
+    return [*handed, *own, *(it for block in borrowed for it in block.as_parent(is_certain=False))]
+
+
+def without_opted_out(parents: Iterable[ParentLease]) -> list[ParentLease]:
+    """`unfenced` lifts other processes' blocks too, but not the lease of a command."""
+    stores = {block.store_id for block in own_blocks() if not block.fence}
+    return [parent for parent in parents if not (parent.is_block and parent.store_id in stores)]
 
 
 def not_opted_out(blocks: list[Block]) -> list[Block]:

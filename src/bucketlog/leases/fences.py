@@ -6,7 +6,7 @@ be any block's, so it borrows the fences of all that are open on its store, and 
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import NamedTuple
 
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
@@ -23,6 +23,8 @@ from bucketlog.leases.blocks import (
     origin,
     own_blocks,
     possible_blocks,
+    without_opted_out,
+    worked_for,
 )
 from bucketlog.leases.grants import lease_key
 from bucketlog.leases.notes import leases_folder
@@ -34,7 +36,8 @@ class _Borrowed(BorrowedFence):
         self.scope, self.clock = block.scope, block.clock
         self.key, self._is_certain = fence.key, is_certain
         self._fence: Fence | None = fence
-        self._block: Block | None = block  # until the first check
+        self._block, self._is_checked = block, False
+        self.is_waiting = False  # for the block's release, which must not wait for it in turn
 
     @property
     def generation(self) -> int:
@@ -42,9 +45,9 @@ class _Borrowed(BorrowedFence):
 
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
-        if self._block and not self._block.binds(self._is_certain):
-            self._fence, self.key = None, lease_key("")
-        self._block = None
+        if not self._is_checked:
+            self._drop_if_let_go()
+        self._is_checked = True
         try:
             if self._fence:
                 self._fence.check()
@@ -52,7 +55,22 @@ class _Borrowed(BorrowedFence):
             raise LeaseLost(f"{error} If this write is no part of that work, make it in `db.unfenced()`.") from None
 
     async def goes_on_after(self, generation: int) -> bool:
-        return self._fence is not None and await self._fence.goes_on_after(generation)
+        """Also true if only the block's own release stood in the way."""
+        if self._fence is None:
+            return False
+        if await self._fence.goes_on_after(generation):
+            return True
+        self.is_waiting = True
+        try:
+            await self._block.settled()
+        finally:
+            self.is_waiting = False
+        self._drop_if_let_go()
+        return self._fence is None
+
+    def _drop_if_let_go(self) -> None:
+        if not self._block.binds(self._is_certain):
+            self._fence, self.key = None, lease_key("")
 
 
 class PlainFence(NamedTuple):
@@ -67,9 +85,12 @@ class PlainFence(NamedTuple):
 
 
 @contextmanager
-def fenced_by(checkout: Checkout, fence: Fence | None) -> Iterator[None]:
-    """Fence this thread's or task's writes to the store, and the process's unclaimed ones. None opts out of both."""
-    with inside(new_block(checkout, fence)):
+def unfenced(checkout: Checkout) -> Iterator[None]:
+    """Takes this thread's or task's writes to the store, and the work that it starts, out of every block."""
+    with suppress(LeaseLost):  # a write reports it
+        if any(parent.is_block for parent in parent_leases(checkout)):
+            _wrap_standard_library()
+    with inside(new_block(checkout, None)):
         yield
 
 
@@ -79,10 +100,9 @@ def new_block(checkout: Checkout, fence: Fence | None) -> Block:
 
 @contextmanager
 def inside(block: Block) -> Iterator[None]:
+    """Fences this thread's or task's writes to the store, and the process's unclaimed ones. `settle` it afterwards."""
     if block.fence:
-        from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
-
-        wrap_standard_library()
+        _wrap_standard_library()
     try:
         entered.set((*entered.get(), block))
         if block.fence:
@@ -98,19 +118,27 @@ def inside(block: Block) -> Iterator[None]:
         open_blocks.pop(block, None)
 
 
+def _wrap_standard_library() -> None:
+    from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
+
+    wrap_standard_library()
+
+
 def borrowing_no_fence(checkout: Checkout) -> AbstractContextManager[None]:
     """For code that is known to work for no block but those that it is in."""
     scope = _scope(checkout)
-    return nullcontext() if any(block.scope == scope for block in own_blocks()) else fenced_by(checkout, None)
+    return nullcontext() if any(block.scope == scope for block in own_blocks()) else unfenced(checkout)
 
 
 def own_fences(checkout: Checkout) -> list[Fence]:
     """Those that the caller is known to run under for as long as it runs."""
     fences: list[Fence] = []
     for block in _entered_blocks(checkout):
-        fences = [*fences, block.fence] if block.fence else []
-    is_opted_out = any(not block.fence and block.scope == _scope(checkout) for block in own_blocks())
-    return [*(it for it in inherited_fences(checkout) if not (it.is_block and is_opted_out)), *fences]
+        if isinstance(block.fence, PlainFence):  # the block is another process's, and may let this one go
+            fences.append(_Borrowed(block, block.fence, is_certain=False))
+        else:
+            fences = [*fences, block.fence] if block.fence else []
+    return [*inherited_fences(checkout), *fences]
 
 
 def known_fences(checkout: Checkout) -> list[Fence]:
@@ -126,8 +154,11 @@ def entered_fences() -> list[Fence]:
 
 def ambient_fences(checkout: Checkout) -> list[Fence]:
     """For a user's write that names no lease."""
-    blocks = [] if _entered_blocks(checkout) else possible_blocks()
-    return [*known_fences(checkout), *_borrowed(checkout, blocks, is_certain=False)]
+    if _entered_blocks(checkout):
+        return known_fences(checkout)
+    in_hand = without_opted_out(it.as_likely() for it in worked_for.copy() if it not in origin.get().parents)
+    borrowed = _borrowed(checkout, possible_blocks(), is_certain=False)
+    return [*known_fences(checkout), *inherited_fences(checkout, in_hand), *borrowed]
 
 
 def _borrowed(checkout: Checkout, blocks: list[Block], is_certain: bool) -> list[Fence]:
@@ -147,7 +178,7 @@ def borrowers(checkout: Checkout, key: bytes) -> set[object]:
     return {
         write
         for write, fences in borrowing_writes.copy().items()
-        if any(isinstance(fence, _Borrowed) and fence.key == key and fence.scope == scope for fence in fences)
+        if any(isinstance(it, _Borrowed) and (it.key, it.scope) == (key, scope) and not it.is_waiting for it in fences)
     }
 
 
@@ -162,7 +193,7 @@ def _entered_blocks(checkout: Checkout) -> list[Block]:
 
 def parent_leases(checkout: Checkout) -> list[ParentLease]:
     """Outermost first."""
-    return [*inherited_leases(leases_folder(checkout)), *origin.get().parents]
+    return without_opted_out([*inherited_leases(leases_folder(checkout)), *origin.get().parents])
 
 
 def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:
@@ -176,7 +207,7 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
 
 def _before_fork() -> None:
     blocks_as_parents(likely_blocks())  # only this process can keep the deadline files for the child's programs
-    for block in open_blocks.copy():
+    for block in [*open_blocks.copy(), *_working_for()]:
         block.share_ending()
 
 
@@ -184,6 +215,7 @@ def _in_forked_child() -> None:
     """It belongs to the blocks that forked it, or else may to any. No renewal shows here, so the log alone judges."""
     own = own_blocks()
     borrowing_writes.clear()
+    worked_for.clear()
     for block in dict.fromkeys([*open_blocks, *_working_for()]):
         block.note_fork(block.fence and PlainFence(block.fence.key, block.fence.generation))
         if origin.get().starts_worker or (block not in own and any(other.scope == block.scope for other in own)):
@@ -191,7 +223,7 @@ def _in_forked_child() -> None:
 
 
 def _working_for() -> list[Block]:
-    return [*origin.get().certain, *origin.get().likely]
+    return [*origin.get().certain, *origin.get().likely, *entered.get()]
 
 
 os.register_at_fork(before=_before_fork, after_in_child=_in_forked_child)

@@ -7,13 +7,10 @@ That happens when the process first takes a lease. The wrappers pass on nothing 
 import os
 import sys
 import threading
-from collections.abc import Callable
 from contextlib import suppress
-from functools import partial, wraps
-from types import ModuleType
+from functools import partial
 from typing import Any, Final
 
-from bucketlog.leases.ancestry import inherited_leases, note_program
 from bucketlog.leases.blocks import (
     Origin,
     blocks_as_parents,
@@ -23,14 +20,14 @@ from bucketlog.leases.blocks import (
     origin,
     own_blocks,
     possible_blocks,
+    without_opted_out,
+    worked_for,
 )
-from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
-
-Function = Callable[..., Any]
+from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, encode_parents
+from bucketlog.leases.programs import Function, leases_to_give, wrap_starters, wrapped
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
-_POPEN_ENV: Final = 10  # its place among the arguments
 
 _wrapped: set[tuple[object, str]] = set()
 _wrapping = threading.RLock()
@@ -40,32 +37,29 @@ def wrap_standard_library() -> None:
     """It loads the modules of pools, since a block may be the first to use one."""
     import multiprocessing.pool
     import multiprocessing.process
-    import subprocess
     from concurrent.futures import Future
 
     _wrap(threading.Thread, "start", _start_thread)
     with suppress(RuntimeError):  # once the main thread has ended, they can be neither loaded nor used
-        from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+        from concurrent.futures.process import ProcessPoolExecutor
+        from concurrent.futures.thread import ThreadPoolExecutor
 
-        _wrap(ThreadPoolExecutor, "submit", _submit)
-        _wrap(ProcessPoolExecutor, "submit", _submit)
+        for executor in ThreadPoolExecutor, ProcessPoolExecutor:
+            _wrap(executor, "__init__", partial(_make_pool, 2))
+            _wrap(executor, "submit", _submit)
     _wrap(Future, "add_done_callback", _add_callback)
-    _wrap(multiprocessing.pool.Pool, "__init__", _make_pool)
+    _wrap(multiprocessing.pool.Pool, "__init__", partial(_make_pool, 1))
     for method in _POOL_METHODS:
         _wrap(multiprocessing.pool.Pool, method, _submit_with_callbacks if method.endswith("_async") else _submit)
     _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
-    _wrap(subprocess.Popen, "__init__", _start_program)
-    _wrap(os, "system", _start_shell)
-
-
-def _wrap(owner: type | ModuleType, name: str, wrapper: Function) -> None:
     with _wrapping:
-        if isinstance(owner, type | ModuleType) and (owner, name) not in _wrapped:  # a test may have mocked it
-            original = getattr(owner, name)
-            wrapped = wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
-            if isinstance(owner, ModuleType):
-                wrapped.__module__ = owner.__name__  # where `pickle` looks for it
-            setattr(owner, name, wrapped)
+        wrap_starters()
+
+
+def _wrap(owner: type, name: str, wrapper: Function) -> None:
+    with _wrapping:
+        if isinstance(owner, type) and (owner, name) not in _wrapped:  # a test may have mocked it
+            setattr(owner, name, wrapped(getattr(owner, name), wrapper))
             _wrapped.add((owner, name))
 
 
@@ -82,8 +76,26 @@ def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any
 
 
 def _run_in_worker(parents: list[ParentLease], function: Function, /, *args: Any, **kwargs: Any) -> Any:
+    worked_for[:] = parents  # a thread that earlier work started may be given a part of this
+    try:
+        return _run_for(Origin(parents=tuple(parents)), function, *args, **kwargs)
+    finally:
+        worked_for.clear()
+
+
+class _Arriving:
+    """Leases for a worker. They are unpickled before its work, which may be `os.system` itself."""
+
+    def __init__(self, parents: list[ParentLease]) -> None:
+        self._parents = parents
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _arrive, (self._parents,)
+
+
+def _arrive(parents: list[ParentLease]) -> list[ParentLease]:
     wrap_standard_library()  # this process may have taken no lease
-    return _run_for(Origin(parents=tuple(parents)), function, *args, **kwargs)
+    return parents
 
 
 class _Work:
@@ -97,14 +109,40 @@ class _Work:
         return _run_for(self._origin, self._function, *args, **kwargs)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if parents := _run_for(self._origin, lambda: blocks_as_parents(possible_blocks())):
-            return partial, (_run_in_worker, parents, self._function)
-        return partial, (self._function,)
+        return _for_worker(self._function, _run_for(self._origin, lambda: blocks_as_parents(possible_blocks())))
+
+
+class _Initializer:
+    """It is work of the blocks that made its pool, in the workers that start while they are open.
+
+    A later worker is started for other work, which a refusal would break along with the pool.
+    """
+
+    def __init__(self, function: Function, maker: Origin) -> None:
+        self._function, self._maker = function, maker
+
+    def __call__(self, /, *args: Any) -> Any:
+        return _run_for(self._origin(), self._function, *args)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _for_worker(self._function, _run_for(self._origin(), lambda: blocks_as_parents(likely_blocks())))
+
+    def _origin(self) -> Origin:
+        return self._maker._replace(likely=tuple(block for block in self._maker.likely if block.is_open))
+
+
+def _for_worker(function: Function, parents: list[ParentLease]) -> tuple[Any, ...]:
+    return partial, (_run_in_worker, _Arriving(parents), function) if parents else (function,)
+
+
+def _has_subinterpreters(pool: object) -> bool:
+    """They cannot load bucketlog."""
+    return isinstance(pool, getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ()))
 
 
 def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
-    if isinstance(pool, getattr(sys.modules.get("concurrent.futures.interpreter"), "InterpreterPoolExecutor", ())):
-        return original(pool, *args, **kwargs)  # a subinterpreter cannot load bucketlog
+    if _has_subinterpreters(pool):
+        return original(pool, *args, **kwargs)
     if args:
         args = _Work(args[0]), *args[1:]
     elif "func" in kwargs:
@@ -125,23 +163,34 @@ def _add_callback(original: Function, future: object, fn: Function) -> None:
     original(future, _as_callback(fn))
 
 
-def _make_pool(original: Function, /, *args: Any, **kwargs: Any) -> None:
+def _make_pool(initializer_at: int, original: Function, pool: object, /, *args: Any, **kwargs: Any) -> None:
+    maker = _shared_origin()
+    if (maker.likely or maker.parents) and not _has_subinterpreters(pool):
+        if callable(kwargs.get("initializer")):
+            kwargs["initializer"] = _Initializer(kwargs["initializer"], maker)
+        elif len(args) > initializer_at and callable(args[initializer_at]):
+            args = *args[:initializer_at], _Initializer(args[initializer_at], maker), *args[initializer_at + 1 :]
     token = origin.set(origin.get()._replace(starts_worker=True))
     try:
-        original(*args, **kwargs)
+        original(pool, *args, **kwargs)
     finally:
         origin.reset(token)
 
 
+def _shared_origin() -> Origin:
+    """For something that the caller starts, and that may go on to do anyone's work."""
+    parents = tuple(parent.as_likely() for parent in without_opted_out(origin.get().parents))
+    return Origin(likely=(*likely_blocks(), *not_opted_out(own_blocks())), parents=parents)
+
+
 def _start_thread(original: Function, thread: threading.Thread) -> None:
-    came_from = origin.get()
-    likely = (*likely_blocks(), *not_opted_out(own_blocks()))
-    if (likely or came_from.parents) and thread.ident is None:
+    came_from = _shared_origin()
+    if (came_from.likely or came_from.parents) and thread.ident is None and not origin.get().starts_worker:
         run = thread.run
 
         def run_for_blocks() -> None:
             vars(thread).pop("run", None)  # which refers to the thread
-            origin.set(Origin(likely=likely, parents=came_from.parents))
+            origin.set(came_from)
             run()
 
         thread.run = run_for_blocks  # type: ignore[method-assign]
@@ -152,45 +201,18 @@ class _Inheritance:
     """A process that is spawned, and not forked, takes on the leases as it unpickles this."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        parents = [] if origin.get().starts_worker else blocks_as_parents()
-        return (_inherit, (parents,)) if parents else (tuple, ())
+        leases = None if origin.get().starts_worker else leases_to_give()
+        return (tuple, ()) if leases is None else (_inherit, (encode_parents(leases),))
 
 
-def _inherit(parents: list[ParentLease]) -> None:
-    os.environ[FENCES_VARIABLE] = _joined(parents)
+def _inherit(fences: str) -> None:
+    os.environ[FENCES_VARIABLE] = fences
+    wrap_standard_library()  # no ancestor shows these leases to a program that it starts without the variable
 
 
 def _start_process(original: Function, process: Any) -> None:
     process._bucketlog_leases = _Inheritance()
     original(process)
-
-
-def _start_program(original: Function, popen: Any, /, *args: Any, **kwargs: Any) -> None:
-    if parents := blocks_as_parents(likely_blocks()):
-        is_positional = len(args) > _POPEN_ENV
-        given = args[_POPEN_ENV] if is_positional else kwargs.get("env")
-        env = {os.fsdecode(name): value for name, value in (os.environ if given is None else given).items()}
-        env[FENCES_VARIABLE] = _joined(parents, env.get(FENCES_VARIABLE))
-        if is_positional:
-            args = *args[:_POPEN_ENV], env, *args[_POPEN_ENV + 1 :]
-        else:
-            kwargs["env"] = env
-    original(popen, *args, **kwargs)
-    if parents:
-        note_program(popen.pid, parents)
-
-
-def _start_shell(original: Function, command: Any) -> Any:
-    if parents := blocks_as_parents(likely_blocks()):
-        import shlex
-
-        fences = shlex.quote(_joined(parents))
-        command = f"export {FENCES_VARIABLE}={fences}; {os.fsdecode(command)}"
-    return original(command)
-
-
-def _joined(parents: list[ParentLease], given: str | bytes | None = None) -> str:
-    return encode_parents([*(inherited_leases() if given is None else decode_parents(os.fsdecode(given))), *parents])
 
 
 def _in_forked_child() -> None:

@@ -9,7 +9,7 @@ from enum import Enum, auto
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, borrowing_writes
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
@@ -57,6 +57,7 @@ class HeldLease:
         self.deadline = LeaseDeadline(name, self.timing, checkout.env)
         self._renewal = Renewal(checkout, side, terms, self.deadline)
         self._is_renewing = False
+        self.was_lost_at_end = False  # which only its release found out
 
     @property
     def generation(self) -> int:
@@ -151,6 +152,7 @@ class HeldLease:
         try:
             self.check()
         except LeaseLost:
+            self.was_lost_at_end = True
             await self.abandon()
             raise
         try:
@@ -169,7 +171,7 @@ class HeldLease:
     async def wait_for_borrowers(self, timeout_s: float) -> None:
         """Closing the grant would refuse them, though most have nothing to do with it."""
         writes, give_up_at = borrowers(self._checkout, self.key), self.env.work_time() + timeout_s
-        while writes & borrowing_writes.copy().keys() and not self.is_lost and self.env.left_s(give_up_at):
+        while writes & borrowers(self._checkout, self.key) and not self.is_lost and self.env.left_s(give_up_at):
             await asyncio.sleep(_BORROWERS_LOOK_S)
 
     async def _close(self, patience_s: float) -> None:
@@ -182,6 +184,7 @@ class HeldLease:
             await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
         except LeaseLost:
             self.state = LeaseState.CLOSED  # its heartbeat stays, since watchers of a broken grant count from that
+            self.was_lost_at_end = True
             raise lease_lost(self.name, GRANT_CLOSED) from None
         await self.note_closed()
 

@@ -1,6 +1,7 @@
 """The leases of the processes that started this one. Each reaches it through a variable and a deadline file."""
 
 import asyncio
+import hashlib
 import math
 import os
 from collections.abc import Sequence
@@ -10,15 +11,19 @@ from typing import Final
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
+from bucketlog.leases.endings import BlockEnding, read_ending
 from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
-from bucketlog.leases.notes import Stamp, is_abandoned, marker_of
+from bucketlog.leases.notes import Stamp, is_abandoned, marker_of, write_note
 
 FENCES_VARIABLE: Final = "BUCKETLOG_FENCES"
 
 _SUSPENDED_POLL_S = 0.1
+_LONGEST_VARIABLE: Final = 100_000  # Linux takes 128 KiB
+_IN_A_FILE: Final = "@"
 
 
 class ParentLease(Struct, frozen=True, omit_defaults=True):
@@ -28,18 +33,32 @@ class ParentLease(Struct, frozen=True, omit_defaults=True):
     name: str
     generation: int
     deadline_file: str  # empty if a block could leave none, so that the log alone judges
-    is_block: bool = False  # of Python, whose programs may outlive it. It removes its file to let them go
+    is_block: bool = False  # of Python, whose programs may outlive it
+    ending_at: int | None = None  # the place of a block's ending. 0.2.0 keeps none, and removes its file to let go
+    is_certain: bool = True  # otherwise the work may be anyone's, and an exception lets it go too
+
+    def as_likely(self) -> "ParentLease":
+        return replace(self, is_certain=False)
 
 
 def encode_parents(parents: Sequence[ParentLease]) -> str:
-    return msgspec.json.encode(list(dict.fromkeys(parents))).decode()
+    """Or the name of a file with them, if they are too many for a variable."""
+    encoded = msgspec.json.encode(list(dict.fromkeys(parents)))
+    if len(encoded) > _LONGEST_VARIABLE and (beside := max(parent.deadline_file for parent in parents)):
+        path = Path(beside).with_name(f"fences-{hashlib.sha256(encoded).hexdigest()[:32]}")
+        with suppress(OSError):
+            if not path.exists():
+                write_note(path, encoded)
+            return f"{_IN_A_FILE}{path}"
+    return encoded.decode()
 
 
 def decode_parents(text: str) -> list[ParentLease]:
     """Outermost first."""
     try:
-        return msgspec.json.decode(text, type=list[ParentLease]) if text else []
-    except ValueError as error:
+        encoded = Path(text.removeprefix(_IN_A_FILE)).read_bytes() if text.startswith(_IN_A_FILE) else text
+        return msgspec.json.decode(encoded, type=list[ParentLease]) if text else []
+    except (OSError, ValueError) as error:
         raise LeaseLost(f"{FENCES_VARIABLE} is damaged, so the lease it names counts as lost: {error}.") from error
 
 
@@ -51,7 +70,7 @@ class InheritedFence:
         self._env = env
         self._is_ours = parent.store_id == store_id.hex()
         self._asked_under = parent.generation
-        self._is_let_go = False
+        self._is_let_go = self._is_undecided = False
         self.is_block = parent.is_block
 
     @property
@@ -81,10 +100,11 @@ class InheritedFence:
                 stamp, has_time = self._read()
             except LeaseLost:
                 return False
-            if has_time:
+            if has_time and not self._is_undecided:
                 return has_waited or stamp.generation != (generation if self._is_ours else self._asked_under)
             if is_abandoned(marker_of(Path(self._parent.deadline_file))):
-                return False
+                self._read_ending()  # the holder lets go of its marker once it has written that
+                return self._is_let_go
             has_waited = True
             await asyncio.sleep(_SUSPENDED_POLL_S)
 
@@ -93,24 +113,39 @@ class InheritedFence:
         parent = self._parent
         # The clocks come first: a process that is frozen after reading the file would wake to find it expired.
         wall_time, now = self._env.wall_time(), self._env.now()
-        if parent.is_block and not parent.deadline_file:
-            return Stamp(self._env.boot_id(), parent.generation, math.inf, math.inf), True
+        self._read_ending()
+        if self._is_let_go or (parent.is_block and not parent.deadline_file):
+            return self._without_deadline(), True
         try:
             stamp = msgspec.json.decode(Path(parent.deadline_file).read_bytes(), type=Stamp)
         except (OSError, ValueError) as error:
             if parent.is_block and isinstance(error, FileNotFoundError):
-                # A block removes only its file. Where the folder is gone too, or out of sight, the log alone judges.
-                self._is_let_go = self._is_let_go or os.path.isdir(os.path.dirname(parent.deadline_file))
-                generation = 0 if self._is_let_go else self._asked_under
-                return Stamp(self._env.boot_id(), generation, math.inf, math.inf), True
+                self._read_ending()
+                if parent.ending_at is None:
+                    self._is_let_go = os.path.isdir(os.path.dirname(parent.deadline_file))
+                return self._without_deadline(), True
             raise self._lost("it has ended, or its deadline file cannot be read") from error
         is_resumed = stamp.can_resume and stamp.generation > parent.generation
         if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):
             raise self._lost("its deadline file is from another boot or grant")
         has_time = now + stamp.slept_s(now, wall_time) < stamp.deadline
         if not has_time and not stamp.can_resume:
-            raise self._lost("it has ended" if parent.is_block else TOO_LATE)
+            self._read_ending()  # which is written before the last stamp
+            if self._is_let_go:
+                return self._without_deadline(), True
+            if not self._is_undecided:
+                raise self._lost("it has ended" if parent.is_block else TOO_LATE)
         return stamp, has_time
+
+    def _read_ending(self) -> None:
+        parent = self._parent
+        if parent.ending_at is not None and not self._is_let_go:
+            ending = read_ending(Path(parent.deadline_file), parent.ending_at)
+            self._is_let_go, self._is_undecided = ending.lets_go(parent.is_certain), ending is BlockEnding.UNDECIDED
+
+    def _without_deadline(self) -> Stamp:
+        """Unless the work is let go, the log alone judges."""
+        return Stamp(self._env.boot_id(), 0 if self._is_let_go else self._asked_under, math.inf, math.inf)
 
     def _lost(self, reason: str) -> LeaseLost:
         error = lease_lost(self._parent.name, reason)

@@ -4,7 +4,7 @@ import asyncio
 
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Error, OutcomeUnknown, Unavailable
+from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.fences import own_fences
@@ -24,7 +24,7 @@ class RegainedLease(Tenure):
         self.name, self.ttl_s = lease.name, lease.ttl_s
         self._checkout = checkout
         self._loop = asyncio.get_running_loop()
-        self._is_watched = self._is_closing = False
+        self._is_watched = self._is_closing = self._was_not_regained = False
         self._regaining = checkout.in_background(self._keep())
         self._regaining.add_done_callback(self._give_up)
 
@@ -38,6 +38,10 @@ class RegainedLease(Tenure):
         self._is_watched = True
         self._end_if_lapsed()
         return self.has_ended
+
+    @property
+    def was_lost_at_end(self) -> bool:
+        return self._was_not_regained or self.lease.was_lost_at_end
 
     async def lost(self) -> None:
         while not self.is_lost:
@@ -62,7 +66,8 @@ class RegainedLease(Tenure):
             self._is_closing = True
             self._regaining.cancel()
             await self.lease.finish()
-        except BaseException:
+        except BaseException as error:
+            self._was_not_regained = isinstance(error, LeaseLost)
             await self.abandon()
             raise
         self.end("it was released")

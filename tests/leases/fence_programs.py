@@ -4,15 +4,19 @@ The work is to put `k`, once the block has ended.
 """
 
 import multiprocessing
+import os
 import shlex
+import shutil
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from os import system
 from pathlib import Path
+from unittest import mock
 
 import bucketlog
 
@@ -60,6 +64,57 @@ def deadline_file_deleted(db):
     return program
 
 
+def leases_folder_made_again(db):
+    with lost_block(db):
+        program = subprocess.Popen(STEP)
+    shutil.rmtree(".bucketlog/leases")
+    with db.lease("y"):
+        subprocess.run(["true"])
+    return program
+
+
+def popen_is_a_partial(db):
+    subprocess.Popen = partial(subprocess.Popen, stdin=subprocess.DEVNULL)
+    with lost_block(db):
+        program = subprocess.Popen(STEP)
+    return program
+
+
+def system_was_mocked(db):
+    with mock.patch("os.system") as mocked, db.lease("first"):
+        os.system("true")
+    mocked.assert_called_once_with("true")
+    with lost_block(db):
+        os.system(shlex.join(STEP) + " &")
+
+
+def system_is_traced(db):
+    os.system = partial(os.system)
+    with lost_block(db):
+        os.system(shlex.join(STEP) + " &")
+
+
+def holder_dies_as_it_releases(db):
+    with db.lease("x") as lease:
+        subprocess.Popen(STEP)
+        until(Path("waiting").exists)
+
+        async def die():
+            await db._inner.break_lease("x")
+            Path("ended").touch()
+            os._exit(0)
+
+        lease._lease.finish = die
+
+
+def unfenced_in_a_program(db):
+    with suppress(ValueError), db.lease("x"):
+        program = subprocess.Popen([sys.executable, __file__, "start_an_unfenced_step"])
+        until(Path("waiting").exists)
+        raise ValueError
+    return program
+
+
 def start_an_unfenced_step():
     with bucketlog.open(follow=False) as db, db.unfenced():
         subprocess.run(STEP)
@@ -98,8 +153,8 @@ def spawned_by_a_thread(db):
 
 
 if __name__ == "__main__":
-    if sys.argv[1] == "write":
-        write()
+    if sys.argv[1] in ("write", "start_an_unfenced_step"):
+        globals()[sys.argv[1]]()
     else:
         with bucketlog.open(poll_interval=5) as db:
             kept = globals()[sys.argv[1]](db)
