@@ -306,7 +306,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
-| [extra-03](bug-extra-03-overfull-link.md) | overfull link | open |
+| [extra-03](bug-extra-03-overfull-link.md) | overfull link | partly fixed |
 | [fences-01](bug-fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
 | [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
 | [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | fixed |

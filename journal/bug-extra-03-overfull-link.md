@@ -1,15 +1,23 @@
 # extra-03: overfull link
 
-State: open
+State: partly fixed
 
 Found by: the project's own measurements.
 
 Showed: A holder that stays over twice its TTL behind the log, on an overfull link, loses its lease, so its job can
 start again.
 
-Cause: Renewals alone cannot show that a grant is still open, so a holder needs a recent `head`. See [Full
-links](full-links.md#what-remains).
+Cause: Being behind costs no lease, since the holder reads the front of `head` by itself. But a catch-up asked for 16
+segments at once, and that small reply, or a renewal's, queued behind them all.
 
-No fix has been made. Meanwhile: Raise `--ttl` on slow links.
+Fix: A process that holds a lease, and whose reads of `head` take over a second, downloads one segment or attachment at
+a time. With the log at over three times a link of 18 kB/s and a TTL of 15 s, a real `lock` lost its lease after 79 s
+before, and now kept it for all 130 s.
 
-Test: `test_a_holder_on_an_overfull_link_keeps_its_lease`, in `tests/known_issues/`, expected to fail.
+Cost: Such a holder catches up more slowly if its link is far or throttled, and not full.
+
+Still open: A link that serves replies strictly in turn, and takes over half the TTL for one object, still costs the
+lease. No reply reaches the holder in time, so it must stop. Reading in small ranges might cure that, and was not tried.
+
+Test: `test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease` in `tests/replica/test_full_link.py`.
+The rest is `test_a_holder_on_an_overfull_link_keeps_its_lease`, in `tests/known_issues/`, expected to fail.

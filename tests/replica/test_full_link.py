@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from lease_stage import take
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
@@ -94,3 +95,15 @@ async def test_a_look_for_upkeep_leaves_out_the_rounds():
         found = await follower.run(checkout_of(follower.db).head(only_index=True))
         assert found.index == HeadBytes(whole := world.bucket.read("head")).whole().index
         assert link.carried_bytes < len(whole) / 20
+
+
+@virtual
+async def test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease():
+    with World(tuning=Tuning(inline_recent_s=1.5, seal_bytes=64 << 10, upkeep_check_s=1e6)) as world:
+        writer, far = await world.start("writer"), await world.start("far")
+        lease = await take(far)
+        await asyncio.sleep(15)
+        world.bucket.downlinks["far"] = Downlink(18_000)
+        await writer.run(write(writer.db, 3 * 18_000, 150))
+        assert checkout_of(far.db).position.time < position(world).time - 2 * lease.ttl_s
+        assert not lease.is_lost

@@ -156,6 +156,7 @@ class BucketClient:
         self._read_keys: set[str] = set()
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
+        self.holds_leases = False  # whose renewals share its link
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)

@@ -83,8 +83,10 @@ class Holdings:
         """Only the local copy can show a grant closed, or a log that was rolled back and has grown again."""
         while True:
             await self._is_wanted.wait()
+            self._checkout.client.holds_leases = True
             with self._checkout.watching(Interest.SYSTEM):
                 await self._follow_while_held()
+            self._checkout.client.holds_leases = False
             self._is_wanted.clear()
 
     async def _follow_while_held(self) -> None:

@@ -41,13 +41,18 @@ class CatchUp:
         if confirmation and not frames:
             self._local.confirm(confirmation)
         for batch in _split_after_attachments(frames):
-            attachments = await read_attachments(self._objects, store_id, batch)
+            attachments = await read_attachments(self._objects, store_id, batch, is_gentle=self._must_be_gentle)
             is_last = batch[-1] is frames[-1]
             self._local.append(batch, attachments, confirmation if is_last else None)
             if is_last and confirmation:
                 self._tailfuls = 0.0
             else:
                 await self._bound_the_tail(batch)
+
+    @property
+    def _must_be_gentle(self) -> bool:
+        """On a full link, downloads side by side gain nothing, and a renewal's reply would queue behind them all."""
+        return self._client.holds_leases and self._client.latency_s > _FULL_LINK_S
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
         """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.
@@ -177,7 +182,10 @@ class CatchUp:
 
     async def _replay(self, held: Position, head: Head) -> bool:
         """False on meeting a reset that only a restore can pass."""
-        async with aclosing(read_rounds(self._objects, head, held.round, after_bytes=held.log_bytes)) as batches:
+        rounds = read_rounds(
+            self._objects, head, held.round, after_bytes=held.log_bytes, is_gentle=self._must_be_gentle
+        )
+        async with aclosing(rounds) as batches:
             async for frames in batches:
                 divergence.require_follows(held, frames[0])
                 if any(frame.needs_snapshot for frame in frames):

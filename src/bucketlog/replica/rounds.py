@@ -19,17 +19,18 @@ Reader = BucketClient | SharedObjects
 
 _READ_AHEAD_BYTES = 16 << 20
 _READ_AHEAD_SEGMENTS = 16
+_GENTLE_AHEAD_BYTES = 32 << 10
 _MOST_FOR_A_RANGE = 0.9  # of a segment. The whole is of more use to the machine's other checkouts
 _ATTACHMENT_LANES = 32  # most are small, so a far checkout waits on round trips and not on its link
 
 
 async def read_rounds(
-    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0
+    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0, is_gentle: bool = False
 ) -> AsyncGenerator[list[Frame], None]:
     """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
 
     `after_bytes` is the log's size at `after`, if that is known. Raises `Missing` when a segment seems to be gone:
-    start again from a newer head.
+    start again from a newer head. If it `is_gentle`, it keeps little on its way, so that other replies get through.
     """
     last = head.position.round if through is None else min(through, head.position.round)
     if after >= last:
@@ -56,9 +57,10 @@ async def read_rounds(
         return await read_segment(client, head.position.store_id, ref)
 
     reading: deque[tuple[int, asyncio.Task[list[Frame]]]] = deque()
+    ahead_bytes = _GENTLE_AHEAD_BYTES if is_gentle else _READ_AHEAD_BYTES
     try:
         while wanted or reading:
-            while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < _READ_AHEAD_BYTES:
+            while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < ahead_bytes:
                 ref = wanted.popleft()
                 reading.append((ref.size, asyncio.create_task(read(ref))))
             frames = await reading.popleft()[1]
@@ -81,7 +83,9 @@ async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list
     return await client.read(ref.key, partial(decode_segment, ref, store_id))
 
 
-async def read_attachments(client: Reader, store_id: bytes, frames: Iterable[Frame]) -> dict[str, bytes]:
+async def read_attachments(
+    client: Reader, store_id: bytes, frames: Iterable[Frame], *, is_gentle: bool = False
+) -> dict[str, bytes]:
     """The payloads that `Frame.changes` needs for these frames."""
     decode = partial(attachment_payload, store_id)
     payloads = {key: b"" for frame in frames for key in frame.attachment_keys()}
@@ -90,5 +94,5 @@ async def read_attachments(client: Reader, store_id: bytes, frames: Iterable[Fra
         payloads[key] = await client.read(key, decode)
 
     if payloads:
-        await in_lanes(list(payloads), read, min(len(payloads), _ATTACHMENT_LANES))
+        await in_lanes(list(payloads), read, 1 if is_gentle else min(len(payloads), _ATTACHMENT_LANES))
     return payloads
