@@ -9,8 +9,9 @@ recovered.
 
 **Cause.** What was left of other-12: nothing named that checkout's lineage any more.
 
-**Fix.** It catches up if the trail or its records prove it. Letting it catch up without proof caused salvage-04, and was
-undone. So it still exits 10 behind a forgotten recovery, or a gap in the trail.
+**Fix.** It catches up if the trail or its records prove it. Letting it catch up without proof caused salvage-04, and
+was undone. A recovery now copies the lineages among the records, so none is forgotten. It still exits 10 behind a
+collected rewind, if the trail has a gap.
 
 **Cost.** None known.
 
