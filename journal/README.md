@@ -411,3 +411,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [forks-01](bug-forks-01-popen-is-a-partial.md) | a block's programs are not fenced if `Popen` has been replaced | fixed |
 | [forks-02](bug-forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
 | [forks-03](bug-forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |
+| [ledger-02](bug-ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |

@@ -1,4 +1,4 @@
-"""Open bugs in how a lease's block fences the work that it hands on, and in interrupted writes."""
+"""Open bugs in how a lease's block fences the work that it hands on."""
 
 import sys
 

@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
 from waiting import until_async
 
-from bucketlog.errors import Error
+from bucketlog.errors import Error, LeaseLost
 from bucketlog.job_clock import Winding, on_clock
 from bucketlog.leases.acquire import acquire, claim
 from bucketlog_lab.simulation import VirtualBucket, virtual
@@ -270,3 +270,31 @@ async def test_a_lapse_that_begins_after_a_sweep_still_spares_the_job(before, mo
         await asyncio.sleep(10)
         assert (world.bucket.read(key) == renewed) == (before == "the revocation")
         assert await come_back(a, lease)
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+@virtual
+async def test_a_release_that_comes_after_the_deadline_raises_only_for_a_break(is_broken):
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        has_ended = asyncio.Event()
+
+        async def hold():
+            async with a.db.lease("x", ttl=30):
+                await asyncio.sleep(8)
+                world.bucket.inject("outage", client="a")
+                if is_broken:
+                    await b.run(b.db.break_lease("x"))
+                has_ended.set()
+
+        async def take_over():
+            async with b.db.lease("x", wait=60):
+                pass
+
+        holding = a.spawn(hold())
+        await asyncio.sleep(1)
+        await (asyncio.sleep(31) if is_broken else b.run(take_over()))
+        assert has_ended.is_set() and not holding.done()
+        world.bucket.heal()
+        with pytest.raises(LeaseLost) if is_broken else nullcontext():
+            await holding

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from enum import Enum, auto
 
 from msgspec.structs import asdict, replace
@@ -14,7 +14,7 @@ from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnk
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
-from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost
+from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost, read_grant
 from bucketlog.leases.heartbeat import Heartbeat, Renewal
 from bucketlog.leases.notes import Stamp
 from bucketlog.leases.side_loop import SideLoop
@@ -159,6 +159,17 @@ class HeldLease:
             await self._close(self.ttl_s)
         except (Unavailable, OutcomeUnknown) as error:
             logger.warning("could not release %s, which will expire by itself: %s", describe(self.name), error)
+        except LeaseLost:
+            if self.deadline.left_s > 0 or await self._is_broken():  # no takeover comes before the deadline
+                raise
+            logger.warning("could not release %s before it expired, after its work had ended", describe(self.name))
+
+    async def _is_broken(self) -> bool:
+        """As far as can be found out. Otherwise it is as if the release had got no answer."""
+        with suppress(Error):
+            grant = await self._checkout.read(lambda view: read_grant(view, self.name), 0)
+            return grant is not None and grant.token == self.grant.token
+        return False
 
     async def abandon(self) -> None:
         """Try briefly to close the grant, even past the deadline. The work under it must have stopped."""
