@@ -16,6 +16,10 @@ earlier one missed.
 Still open: on Amazon S3, a writer that is killed or cut off during that one request, if `head` and every checkout with
 the round are then lost before the next write. `recover` says that writes after its commit are missing.
 
+Tried: Waiting for the spare on Amazon S3 too. It closes the gap, but fails two tests of the write path at S3's latency:
+200 writers at once made 4,499 requests where 3,000 are allowed, and a lone writer made 7 commits a second where it must
+make over 10.
+
 Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
 of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
 
