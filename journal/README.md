@@ -412,3 +412,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [forks-02](bug-forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
 | [forks-03](bug-forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |
 | [ledger-02](bug-ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |
+| [apis-06](bug-apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | fixed |
+| [apis-11](bug-apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
+| [ledger-04](bug-ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | open |

@@ -1,6 +1,7 @@
 """What a program may do to its own interpreter, and a moment in which it can start no thread."""
 
 import asyncio
+import io
 import sys
 from pathlib import Path
 
@@ -75,3 +76,31 @@ async def test_a_very_large_commit_keeps_the_last_value_of_a_key_that_its_mappin
         assert [(await db.get("k00007")).value, *[it.value async for it in db.scan("k00007")]] == ["new", "new"]
         await db.put("k00007", "later")
         assert not (await db.verify(bucket=True)).repaired
+
+
+class Text(str):
+    pass
+
+
+async def put_in_a_transaction(db, message):
+    return await db.transact(lambda tx: tx.put("k", 1), message=message)
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda db, message: db.put("k", 1, message=message),
+        put_in_a_transaction,
+        lambda db, message: db.rewind(0, message=message),
+        lambda db, message: db.revert(1, message=message),
+        lambda db, message: db.import_file(io.BytesIO(b'{"key": "k", "value": 1}'), "jsonl", message=message),
+    ],
+    ids=["put", "transact", "rewind", "revert", "import"],
+)
+@virtual
+async def test_a_message_may_be_of_a_subclass_of_str(write):
+    with World() as world:
+        db = (await world.start("a")).db
+        await db.put("first", 1)
+        await write(db, Text("note"))
+        assert (await anext(db.log())).message == "note"

@@ -14,7 +14,7 @@ import pytest
 from compatibility.test_upgrade import released
 from compatibility.write_places import BACKUP, HOME, NEW, SMALL, describe, write_history
 
-from bucketlog import OutcomeUnknown, Unavailable, Unfinished, aio
+from bucketlog import NotLive, OutcomeUnknown, Unavailable, Unfinished, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -162,7 +162,7 @@ async def attempt(stored, name, fault=None):
         try:
             async with asyncio.timeout(1200):
                 await node.run(command(node))
-        except (Unavailable, Unfinished, OutcomeUnknown):
+        except (Unavailable, Unfinished, OutcomeUnknown, NotLive):  # the last if the old place cannot be checked
             assert fault
             world.bucket.heal()
             await asyncio.sleep(60)  # for its lease

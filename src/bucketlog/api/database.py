@@ -291,7 +291,7 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.jobs.listing import submitted_in
 
         require_commit_number(commit, "commit to revert")
-        require_message(message)
+        message = require_message(message)
         with naming_writes():
             revert = Revert(self._checkout, commit, skip_changed, message, self._fences())
             return await revert.run(dry_run, submitted_in)
@@ -351,7 +351,7 @@ class AsyncDatabase(AsyncWrites):
         """
         from bucketlog.leases.breaking import break_lease
 
-        require_message(message)
+        message = require_message(message)
         if generation is not None:
             require_commit_number(generation, "generation")
         broken = await break_lease(self._checkout, user_lease(name), generation, message, self._fences())
@@ -474,7 +474,7 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.transfer.importer import Importer
         from bucketlog.transfer.options import Options, format_of
 
-        require_message(message)
+        message = require_message(message)
         format = format_of(file, key) if format is None else format
         options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates, header)
         importer = Importer(self._checkout, file, options, progress)
@@ -579,7 +579,7 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.resets.rewind import rewind
 
         require_commit_number(to, "commit to rewind to")
-        require_message(message)
+        message = require_message(message)
         checkout = self._checkout
         return Saved.of(
             await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
@@ -614,7 +614,7 @@ class AsyncDatabase(AsyncWrites):
         """
         from bucketlog.copies.move import move
 
-        require_message(message)
+        message = require_message(message)
         async with client_at(self._checkout, url, endpoint, profile) as to:
             return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
 

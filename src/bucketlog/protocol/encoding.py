@@ -3,6 +3,7 @@
 import enum
 import struct
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Final, TypeVar
 
@@ -94,7 +95,17 @@ def unwrap(kind: Kind, store_id: bytes, data: bytes) -> bytes:
     return envelope.payload
 
 
-pack = msgspec.msgpack.encode
+def encoding_with(encoder: msgspec.msgpack.Encoder | msgspec.json.Encoder) -> Callable[[object], bytes]:
+    """The encoder's own `encode` crashes the process if it runs out of memory."""
+
+    def encode(value: object) -> bytes:
+        encoder.encode_into(value, buffer := bytearray())
+        return bytes(buffer)
+
+    return encode
+
+
+pack = encoding_with(msgspec.msgpack.Encoder())
 
 
 def unpack(data: bytes, type: type[T]) -> T:

@@ -12,10 +12,11 @@ from typing import Any
 
 import msgspec
 
+from bucketlog.protocol.encoding import encoding_with
 from bucketlog.protocol.numbers import ExactFloat, decode_exactly, decode_stored, read_fraction
 
 _ESCAPED_COLON = re.compile(rb"\\u003[aA]")
-_MAX_RECODED_BYTES = 8 << 20  # msgspec's encoder crashes the process if it runs out of memory
+_MAX_RECODED_BYTES = 8 << 20
 
 _to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
 _decode_roughly = msgspec.json.Decoder().decode
@@ -34,7 +35,8 @@ def _spell(number: object) -> msgspec.Raw:
     return msgspec.Raw(repr(number))
 
 
-encode_decoded = msgspec.json.Encoder(enc_hook=_spell).encode  # for what has been decoded, and structs that hold it
+# For what has been decoded, and structs that hold it.
+encode_decoded = encoding_with(msgspec.json.Encoder(enc_hook=_spell))
 
 
 def decode_value(stored: bytes) -> Any:

@@ -37,6 +37,7 @@ ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | pipelines.ACTIVITIES | sc
 
 _BACKOFFS_END_S = 9.0
 _TIME_LIMIT_S = 2000.0
+_WARNING_HEEDED_S = 600.0
 
 
 @dataclass
@@ -169,6 +170,7 @@ async def _audit(client: Client) -> None:
             definitions |= pipelines.definitions(client)
             await client.node.db.queues.resume(pipelines.QUEUE)
         queues = ["default", pipelines.QUEUE]
+        running_loop().call_outside(_WARNING_HEEDED_S, _heed_a_warning_of_dates, client)
         await client.node.db.work(definitions, queues=queues, ttl=3, concurrency=4, until_idle=True)
         jobs = await client.node.db.jobs.list()
     for job in jobs:
@@ -176,6 +178,12 @@ async def _audit(client: Client) -> None:
         client.record(JobEnded, job=job.id, state=job.state, attempts_allowed=allowed)
     await _read_log(client)
     await _read_everything(client)
+
+
+def _heed_a_warning_of_dates(client: Client) -> None:
+    """A runner that says so holds delayed jobs for up to an hour, or until its date and the bucket's agree."""
+    if any(text.startswith(f"{client.name} logs: The bucket's date is ahead") for _, text in client.stage.notes):
+        client.node.machine.clock.wall_error_s = client.stage.world.bucket.clock_error_s
 
 
 async def _read_log(client: Client) -> None:
