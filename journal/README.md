@@ -189,7 +189,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
-| [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | partly fixed |
+| [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | fixed |
 | [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
 | [job-15](bug-job-15-branch-raises-limit.md) | an old branch raises a limit, and a lowered one misses earlier jobs | fixed |
 | [job-16](bug-job-16-branch-ignores-paused-queue.md) | a branch runs a job whose queue is paused | fixed |

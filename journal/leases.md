@@ -114,11 +114,11 @@ alive.
 
 1. A commit **grants** the lease. Each fenced write has the precondition that this grant is still open.
 2. The holder **renews** by raising a counter in the heartbeat, with a conditional PUT, even while the grant is still on
-   its way. A lease that is released before its first renewal writes no heartbeat.
+   its way. After 2 s it writes a *marker* there, which moves no deadline. A briefer lease writes nothing.
 3. The holder's **deadline** is the TTL, less a margin, after it *sent* the grant or its last confirmed renewal. It
    checks this before every request. Once the deadline has passed, the lease is lost for good.
 4. To **take over**, a watcher waits for the TTL after *receiving* one version of the heartbeat, and then replaces that
-   version with "revoked". If it saw no heartbeat, it waits from seeing the grant, and creates one. Only then may it
+   version with "revoked". If it finds no heartbeat, it first writes a marker. Only then may it
    close or replace the grant.
 5. A commit **releases** the lease, and can carry a job's results.
 
@@ -170,5 +170,4 @@ a lease twice, 300 s apart. Until then, asking raises `LeaseHeld`.
 ### A damaged lease
 
 A damaged or deleted heartbeat cannot be renewed, so its holder stops. Others get `Unavailable` until the damaged object
-is a TTL old, and then take the lease over. `bucketlog lock NAME -- true` waits for that. Never delete objects under
-`leases/` by hand, since that can let a takeover come before a live holder's deadline.
+is a TTL old, and then take the lease over. `bucketlog lock NAME -- true` waits for that.

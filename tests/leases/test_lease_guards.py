@@ -1,6 +1,7 @@
 """Each guard of leases, met in a state where it alone keeps two holders apart."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from copies.places import FAR, NEW, start_at
@@ -133,18 +134,21 @@ async def test_nobody_revokes_a_heartbeat_that_they_have_not_watched_for_a_ttl()
         assert world.bucket.count("PUT", grant.heartbeat, client="b") == 0
 
 
+@pytest.mark.parametrize(("held_s", "closed_within_s"), [(TTL / 2, TTL), (0, TTL + 5)])
 @virtual
-async def test_a_sweeper_closes_no_grant_whose_heartbeat_it_could_not_revoke():
+async def test_a_sweeper_closes_no_grant_whose_heartbeat_it_could_not_revoke(held_s, closed_within_s):
+    """With no heartbeat at all, the TTL counts only from the marker that it could not write either."""
     with World() as world:
         a, b = await world.start("a"), await world.start("b")
         lease = await take(a)
+        await asyncio.sleep(held_s)
         a.crash()
         world.bucket.inject("internal", "PUT", lease.grant.heartbeat)
         sweep(b)
         await asyncio.sleep(4 * TTL)
         assert await open_names(b) == ["lock/x"]
         world.bucket.heal()
-        await asyncio.sleep(TTL)
+        await asyncio.sleep(closed_within_s)
         assert await open_names(b) == []
 
 
@@ -205,3 +209,27 @@ async def test_a_holder_that_cannot_follow_a_move_does_not_renew_at_the_old_plac
         await take(await start_at(world, "b", NEW, FAR), wait=3 * TTL)
         assert lease.grant.heartbeat in world.bucket.objects
         assert lease.is_lost
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize("is_swept", [False, True])
+@virtual
+async def test_a_first_heartbeat_that_is_deleted_at_once_gives_no_second_holder(is_cut_off, is_swept):
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        late = world.bucket.inject("outage", "PUT", "leases/0", client="a")
+        lease = await take(a)
+        if is_swept:
+            sweep(b)
+        taking = asyncio.ensure_future(take(b, wait=3 * TTL))
+        await asyncio.sleep(TTL / 3)
+        world.bucket.heal(late)
+        while lease.deadline.renewed_at == lease.deadline.began_at:
+            await asyncio.sleep(0.001)
+        world.bucket.delete(lease.grant.heartbeat)
+        if is_cut_off:
+            world.bucket.inject("outage", client="a")
+        with suppress(LeaseHeld):  # a holder that is in touch may renew over the next marker
+            await taking
+            assert lease.is_lost
+        assert not (is_cut_off and taking.exception())

@@ -53,6 +53,7 @@ async def test_promise_2_the_deadline_counts_from_the_send_and_not_the_reply(lat
     with World() as world:
         a = await world.start("a")
         lease = await take(a)
+        await asyncio.sleep(TTL / 6)  # past its marker, which is no renewal
         slow = world.bucket.inject("drip_body", "PUT", "leases/", count=1, seconds=late_by)
         await slow.reached()
         sent_at = true_time()
@@ -66,6 +67,7 @@ async def test_promise_2_a_confirmation_after_the_deadline_counts_for_nothing():
     with World() as world:
         a = await world.start("a")
         lease = await take(a)
+        await asyncio.sleep(TTL / 6)  # past its marker, which is no renewal
         reply = world.bucket.inject("hold_reply", "PUT", "leases/", count=1)
         await reply.reached()
         a.machine.clock.jump(20)  # past the grant's deadline, but not past the one that this renewal would give

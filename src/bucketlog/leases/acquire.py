@@ -277,7 +277,8 @@ class _Contender:
             observations.load()
             is_spared = self._env.now() < self._spares_until
             prompt_until = began_at + lapse_s if grant.may_be_regained else math.inf
-            finding = await examine(self._checkout, grant, observations, -math.inf if is_spared else prompt_until)
+            until = -math.inf if is_spared else prompt_until
+            finding = await examine(self._checkout, grant, observations, until, is_last_look=must_look)
             if self._env.now() > prompt_until:
                 self._spares_until = self._env.now() + _REPRIEVE_S
             observations.save(view)
@@ -290,6 +291,7 @@ class _Contender:
                 self._is_unreadable = True
                 raise self._checkout.client.unavailable(f"tell whether {describe(self._name)} is still held")
             wait_s = min(_LONGEST_LOOK_S, grant.ttl_s / 6, observations.time_left_s(grant))
+            wait_s = min(wait_s, observations.marker_due_in_s(grant))
             self._look_at = self._env.now() + wait_s
         raise LeaseHeld(
             f"{grant.holder} (process {grant.pid}) holds {describe(self._name)}, generation {grant.generation}. "

@@ -39,6 +39,16 @@ class Timing(Struct, frozen=True):
         return self.ttl_s / 3
 
     @property
+    def soonest_renewal_s(self) -> float:
+        """Grants made together, as at midnight, drift apart."""
+        return 0.9 * self.renewal_s
+
+    @property
+    def first_write_s(self) -> float:
+        """By now the holder has written a marker or a renewal. If not, a watcher writes a marker."""
+        return 2.0 if self.renewal_s > 2.5 else self.renewal_s
+
+    @property
     def longest_retry_s(self) -> float:
         """It leaves room for over 30 tries at the default TTL: enough for a fleet when half of them fail."""
         return self.ttl_s / 60
@@ -91,6 +101,10 @@ class LeaseDeadline:
     @property
     def left_s(self) -> float:
         return -self._env.age_s(Moment(self.at, self.wall_at))
+
+    @property
+    def is_pending(self) -> bool:
+        return self.seen_open_at is _PENDING
 
     @property
     def has_ended(self) -> bool:

@@ -14,6 +14,7 @@ from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Corrupt
+from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import RECOVERY, Grant, open_grants
 from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
 from bucketlog.leases.notes import leases_folder, write_note
@@ -22,6 +23,8 @@ from bucketlog.protocol.names import HEARTBEATS, round_of
 from bucketlog.protocol.records import State, version_of
 
 _LONGEST_UNWATCHED_S = 10.0  # beyond the slowest sweeper's pace
+_FIRST_WRITE_SLACK_S = 0.75
+_DATES_ERROR_S = 2.5  # between two machines' ideas of the bucket's time
 _LONGEST_PAUSE_S = 0.25  # watchers are few, and one whose listing is slow must take that for an outage
 
 
@@ -56,10 +59,18 @@ class Observations:
             seen = self._sightings[grant.token] = replace(seen, version=grant.generation)
         return seen
 
-    def note(self, grant: Grant, etag: str) -> None:
+    def note(self, grant: Grant, etag: str, is_marker: bool = False) -> None:
         """Call it after the reply has arrived: the version may have been written just before."""
-        if self.of(grant).etag != etag:
-            self._begin(grant.token, grant.key, grant.generation, etag)
+        if (seen := self.of(grant)).etag == etag:
+            return
+        sighting = self._begin(grant.token, grant.key, grant.generation, etag)
+        if is_marker and seen.etag == CREATE and self._is_before_first_renewal(grant):
+            self._sightings[grant.token] = replace(sighting, since=seen.since)
+
+    def _is_before_first_renewal(self, grant: Grant) -> bool:
+        """Then none can have been deleted. The bucket's clock is trusted for nothing else."""
+        age_s = self._checkout.client.time() - grant.granted_at
+        return -_DATES_ERROR_S < age_s < _timing(grant).soonest_renewal_s - _DATES_ERROR_S
 
     def note_absent(self, grant: Grant, asked_at: float) -> None:
         """It leaves a version that was seen as it is, since a swap will test that."""
@@ -77,6 +88,13 @@ class Observations:
     def time_left_s(self, grant: Grant) -> float:
         """Until the version that was seen may be swapped for "revoked"."""
         return self.counts_from(grant) + grant.ttl_s - self._now()
+
+    def marker_due_in_s(self, grant: Grant) -> float:
+        """Until a live holder should have written its heartbeat. The bucket's clock only saves time here."""
+        if (seen := self.of(grant)).etag != CREATE:
+            return math.inf
+        age_s = max(self._now() - seen.since, self._checkout.client.time() - grant.granted_at)
+        return _timing(grant).first_write_s + _FIRST_WRITE_SLACK_S - age_s
 
     def seems_still(self, grant: Grant) -> bool:
         """Whether it looks as it did a TTL ago."""
@@ -122,6 +140,10 @@ class Observations:
         return sighting
 
 
+def _timing(grant: Grant) -> Timing:
+    return Timing(grant.ttl_s, grant.ttl_s)
+
+
 def _is_better(one: Sighting, other: Sighting) -> bool:
     """The earlier sight of one version, or else the sight of the later version."""
     if one.etag == other.etag == CREATE and one.since == other.since:  # the same sight, watched for longer
@@ -135,19 +157,37 @@ class Liveness(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-async def examine(checkout: Checkout, grant: Grant, observations: Observations, until: float = math.inf) -> Liveness:
+async def examine(
+    checkout: Checkout, grant: Grant, observations: Observations, until: float = math.inf, *, is_last_look: bool = False
+) -> Liveness:
     """Read the heartbeat, and revoke it if it has stood still for the TTL, unless the read ends after `until`."""
     observations.of(grant)
     finding, may_revoke = await _read(checkout, grant, observations)
     if may_revoke and checkout.env.now() <= until and observations.time_left_s(grant) <= 0:
         return await revoke(checkout, grant, observations)
+    if may_revoke and observations.marker_due_in_s(grant) < (math.inf if is_last_look else 0):
+        await mark_absent(checkout, grant, observations)  # if that fails, the lease is held all the same
     return finding
+
+
+async def mark_absent(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
+    """Write a version to count from. No swap can test an absence: a renewal may have come and been deleted."""
+    reply = await Heartbeat(checkout, grant).place_marker(1 + checkout.env.random.getrandbits(63))
+    if isinstance(reply, Stored):
+        observations.note(grant, reply.etag, is_marker=True)
+        return Liveness.HELD
+    if reply.hint is Hint.RACED:
+        return (await _read(checkout, grant, observations))[0]
+    checkout.client.note_failure("watch a lease", reply)
+    return Liveness.UNKNOWN
 
 
 async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
     """Test what was observed with a swap, which fails if the holder has renewed since."""
     if observations.time_left_s(grant) > 0:
         return Liveness.HELD
+    if observations.of(grant).etag == CREATE:
+        return await mark_absent(checkout, grant, observations)
     place = checkout.bucket
     reply = await Heartbeat(checkout, grant).revoke(observations.of(grant).etag)
     if isinstance(reply, Stored):
@@ -180,13 +220,13 @@ async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
 async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Liveness, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
     place, asked_at = checkout.bucket, checkout.env.now()
-    match await Heartbeat(checkout, grant).read():
+    match found := await Heartbeat(checkout, grant).read():
         case Revoked():
             return await _revoked_at(place, checkout), False
         case Departed():
             return Liveness.UNKNOWN, False
         case Renewed(etag) | Broken(etag):
-            observations.note(grant, etag)
+            observations.note(grant, etag, is_marker=isinstance(found, Renewed) and found.is_marker)
             return Liveness.HELD, True
         case Damaged(etag):
             observations.note(grant, etag)
@@ -216,11 +256,12 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
     listed = {entry.key: entry async for page in pages for entry in page}
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
     revoked_size = Heartbeat(checkout, grants[0]).revoked_size if grants else 0
+    marker_size = Heartbeat(checkout, grants[0]).marker_size if grants else 0
     seem_revoked = []
     for grant in grants:
         observations.of(grant)
         if entry := listed.pop(grant.heartbeat, None):
-            observations.note(grant, entry.etag)
+            observations.note(grant, entry.etag, is_marker=entry.size == marker_size)
             if entry.size == revoked_size:
                 seem_revoked.append(grant)
         else:

@@ -33,6 +33,7 @@ _MOST_WAITS = 4
 class Renewed(Struct, frozen=True):
     etag: str
     counter: int  # equal bytes share an ETag, so no two renewals may have the same; 0 in a move's `arrival`
+    is_marker: bool = False  # it only stands in for an absence, and moved no deadline
 
 
 class Revoked(Struct, frozen=True):
@@ -70,6 +71,10 @@ def outdating(store_id: bytes, key: str) -> bytes:
     return _body(store_id, key, _OUTDATED, 1)
 
 
+def _marker(number: int) -> bytes:
+    return _ARRIVED + b"%020d" % number
+
+
 def _body(store_id: bytes, key: str, state: bytes, version: int = 0) -> bytes:
     return wrap(Kind.HEARTBEAT, store_id, NO_LINEAGE, key.rpartition("-")[2].encode() + state, version)
 
@@ -89,8 +94,17 @@ class Heartbeat:
         """No renewal has this size, so a listing hints at which objects are worth reading."""
         return len(_body(self._checkout.store_id, self.key, _REVOKED))
 
+    @property
+    def marker_size(self) -> int:
+        """Nothing else has this size."""
+        return len(_body(self._checkout.store_id, self.key, _marker(0)))
+
     async def renew(self, counter: int, replaces: str, timeout_s: float) -> Stored | Unknown:
         return await self._put(counter.to_bytes(_COUNTER_BYTES), replaces, timeout_s)
+
+    async def place_marker(self, number: int) -> Stored | Unknown:
+        """Where there is no heartbeat. A holder of any release renews over it. No two may have the same number."""
+        return await self._put(_marker(number), CREATE, REQUEST_TIMEOUT_S)
 
     async def revoke(self, replaces: str) -> Stored | Unknown:
         return await self._put(_REVOKED, replaces, REQUEST_TIMEOUT_S)
@@ -120,14 +134,16 @@ class Heartbeat:
             return Broken(reply.etag)
         if state.startswith(_DEPARTED) and state != _OUTDATED:
             return Departed()
-        return Renewed(reply.etag, 0 if state.startswith(_ARRIVED) else int.from_bytes(state))
+        if state.startswith(_ARRIVED):
+            return Renewed(reply.etag, 0, is_marker=len(reply.body) == self.marker_size)
+        return Renewed(reply.etag, int.from_bytes(state))
 
     async def written_at(self, if_absent: float) -> float | None:
         """By the bucket's clock, and from a listing, so only ever a hint. None if there is none to be had."""
         page = await self._through.bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
         if isinstance(page, Unknown):
             return None
-        return page.entries[0].modified if page.entries else if_absent
+        return page.entries[0].modified if page.entries and page.entries[0].size != self.marker_size else if_absent
 
     async def delete(self) -> None:
         """Only once the grant is closed or refused. What one try leaves behind, a sweeper deletes."""
@@ -160,6 +176,7 @@ class Renewal:
         self._timing = deadline.timing
         self._etag = CREATE
         self._last_counter = 0
+        self._has_marked = False
         self._is_at_live_place = False  # as `head` has shown since the heartbeat was created
         self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
@@ -167,14 +184,15 @@ class Renewal:
 
     @property
     def has_written(self) -> bool:
-        return self._last_counter > 0
+        return self._has_marked or self._last_counter > 0
 
     async def run(self) -> None:
         deadline = self._deadline
+        if self._timing.first_write_s < self._timing.renewal_s:
+            self._tries.append(asyncio.create_task(self._place_marker()))
         try:
             while not deadline.has_ended:
-                # Grants made together, as at midnight, drift apart.
-                due_s = self._timing.renewal_s * self._env.random.uniform(0.9, 1.0)
+                due_s = self._env.random.uniform(self._timing.soonest_renewal_s, self._timing.renewal_s)
                 while (wait_s := due_s - self._env.age_s(deadline.renewed_at)) > 0.001:
                     await self._side.overslept.wait(wait_s)
                 with self._side.hurrying():
@@ -182,6 +200,19 @@ class Renewal:
         finally:
             for task in self._tries:
                 task.cancel()
+
+    async def _place_marker(self) -> None:
+        """One try, which moves no deadline. It spares the first renewal from meeting a watcher's marker."""
+        await asyncio.sleep(self._timing.first_write_s - self._env.age_s(self._deadline.began_at))
+        async with self._side.renewals:
+            if self._deadline.is_pending or self._deadline.has_ended or self.has_written:
+                return
+            self._has_marked = True
+            reply: object = await self._heartbeat.place_marker(0)
+            if isinstance(reply, Unknown):
+                reply = await self._heartbeat.read()
+        if isinstance(reply, Stored | Renewed) and not self._last_counter:
+            self._etag = reply.etag
 
     async def _renew(self) -> None:
         deadline, timing = self._deadline, self._timing

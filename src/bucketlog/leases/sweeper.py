@@ -2,16 +2,17 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Final
+from functools import partial
+from typing import Any, Final
 
 from bucketlog.bucket.client import Deadline, logger
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.expiry import Liveness, Observations, examine, revoke, survey
+from bucketlog.leases.expiry import Liveness, Observations, examine, mark_absent, revoke, survey
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import version_of
@@ -233,10 +234,15 @@ class Sweeper:
         await reprieve.test(found.grants)
         revoked, waits_s = {grant.token for grant in found.seem_revoked}, [math.inf]
         for grant in found.grants:
-            if (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
+            if (marker_in_s := observations.marker_due_in_s(grant)) <= 0:
+                self._begin(grant, self._mark_absent)
+                left_s = _SHORTEST_SWEEP_S
+            elif (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
                 self._begin_expiry(grant, grant.token in revoked, reprieve)
                 left_s = _SHORTEST_SWEEP_S  # in case that fails
             waits_s += left_s, reprieve.overdue_in_s(grant)
+            if grant.ttl_s < DEFAULT_TTL_S:  # otherwise the next sweep's marker is early enough to lose no time
+                waits_s.append(marker_in_s)
         if (recovery := version_of(found.view, RECOVERY)) and observations.recovery_left_s(recovery) <= 0:
             await self._checkout.commit(grants.ending_recovery(recovery))
         if (found.dead or self._closed) and (self._deleting is None or self._deleting.done()):
@@ -255,9 +261,18 @@ class Sweeper:
             await self._checkout.client.delete(list(dict.fromkeys(closed + dead)))
 
     def _begin_expiry(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
+        self._begin(grant, partial(self._expire, seems_revoked=seems_revoked, reprieve=reprieve))
+
+    def _begin(self, grant: Grant, work: Callable[[Grant], Coroutine[Any, Any, None]]) -> None:
         if grant.token not in self._expiring:
-            task = self._expiring[grant.token] = asyncio.create_task(self._expire(grant, seems_revoked, reprieve))
+            task = self._expiring[grant.token] = asyncio.create_task(work(grant))
             task.add_done_callback(lambda _: self._expiring.pop(grant.token))
+
+    async def _mark_absent(self, grant: Grant) -> None:
+        with suppress(Error):  # the next sweep tries again
+            async with self._revocations:
+                if await self._checkout.read(grant.is_open, None):
+                    await mark_absent(self._checkout, grant, self._observations)
 
     async def _expire(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
         """What fails here is tried again after the next sweep."""

@@ -3,7 +3,7 @@
 import asyncio
 import base64
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from types import SimpleNamespace
 from unittest import mock
@@ -36,6 +36,7 @@ from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.expiry import Observations
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.owed import OwedRound
@@ -81,9 +82,11 @@ class Plant:
     breaks: set[str]
     needs: set[str]  # the search uses only these activities and faults, which makes it some ten times shorter
     settings: dict  # and these parts of the plan, so that at least one seed in six catches it
+    given: Callable  # a context for runs with and without the bug, which takes away the defences that would hide it
 
     def broken_rules(self, seed):
-        return {violation.rule for violation in simulate(seed, only=self.needs, **self.settings).violations}
+        with self.given():
+            return {violation.rule for violation in simulate(seed, only=self.needs, **self.settings).violations}
 
     def planted(self):
         real = getattr(self.owner, self.function)
@@ -93,9 +96,9 @@ class Plant:
 PLANTS: dict[str, Plant] = {}
 
 
-def plant(owner, function, *, breaks, needs=(), **settings):
+def plant(owner, function, *, breaks, needs=(), given=nullcontext, **settings):
     def register(bug):
-        PLANTS[bug.__name__] = Plant(owner, function, bug, set(breaks), set(needs), settings)
+        PLANTS[bug.__name__] = Plant(owner, function, bug, set(breaks), set(needs), settings, given)
 
     return register
 
@@ -731,7 +734,19 @@ def a_move_leaves_the_floor_where_it_was(replace, struct, floor=None, **changes)
     return replace(struct, **changes)
 
 
-@plant(move._Mover, "_hand_over", breaks=["two holders"], needs=[RELOCATE, "hold lock"], **MANY_MOVES)
+def renewals_stay_at_the_old_place():
+    """As those of a holder that has not heard of the move, which few seeds bring about."""
+    return mock.patch.object(SideLoop, "bucket", property(lambda side: side._buckets[0]))
+
+
+@plant(
+    move._Mover,
+    "_hand_over",
+    breaks=["two holders"],
+    needs=[RELOCATE, "hold lock", "hold lock long"],
+    given=renewals_stay_at_the_old_place,
+    **MANY_MOVES,
+)
 def a_move_forgets_the_heartbeats(hand_over, mover, last, heartbeats):
     return hand_over(mover, last, [])
 
