@@ -12,6 +12,6 @@ Cause: The error of starting a callable's thread was taken for the job's own. Fo
 
 Fix: A callable with no thread is handed back unstarted. `offload` waits for a thread, and warns after 5 s.
 
-Cost: A process that can never start a thread waits, where it used to raise `RuntimeError`.
+Cost: A runner that can never start a thread waits, where it used to raise `RuntimeError`.
 
 Test: `test_a_runner_that_has_no_thread_for_a_callable_leaves_the_job_to_others` in `tests/jobs/test_job_children.py`.

@@ -1,12 +1,15 @@
 """What is particular to a machine."""
 
+import asyncio
 import subprocess
 import sys
+import threading
+from contextlib import nullcontext
 
 import pytest
 
 import bucketlog
-from bucketlog import environment
+from bucketlog import environment, threads
 from bucketlog.cli.commands.doctor import _examine_disk
 
 
@@ -29,3 +32,23 @@ def test_doctor_warns_of_a_folder_that_a_host_shares(tmp_path, monkeypatch, fold
     (tmp_path / "mounts").write_text(mounts, encoding="utf-8")
     monkeypatch.setattr(environment, "_MOUNTS", tmp_path / "mounts")
     assert ["virtiofs" in finding.summary for finding in _examine_disk(tmp_path / folder)] == ([True] if kind else [])
+
+
+@pytest.mark.parametrize("is_patient", [False, True])
+def test_only_a_patient_task_waits_long_for_a_thread(monkeypatch, is_patient):
+    refusals = iter([True] * 2 * environment._QUIET_THREAD_TRIES)
+
+    def start(thread, start=threading.Thread.start):
+        if next(refusals, False):
+            raise RuntimeError("can't start new thread")
+        start(thread)
+
+    async def offload():
+        if is_patient:
+            threads.waits_for_threads.set(True)
+        return await environment.Environment().offload(lambda: "done")
+
+    monkeypatch.setattr(environment, "_THREAD_RETRY_S", 0)
+    monkeypatch.setattr(threading.Thread, "start", start)
+    with nullcontext() if is_patient else pytest.raises(RuntimeError, match="new thread"):
+        assert asyncio.run(offload()) == "done"

@@ -19,7 +19,7 @@ from typing import IO, NamedTuple, TypeVar
 from bucketlog.errors import InvalidInput
 from bucketlog.job_clock import current_clock
 from bucketlog.short_turns import short_turns
-from bucketlog.threads import OFFLOADED, NoThread, start_daemon
+from bucketlog.threads import OFFLOADED, NoThread, start_daemon, waits_for_threads
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
 
@@ -162,13 +162,15 @@ class Environment:
         return disk.f_bavail * disk.f_frsize
 
     async def offload(self, work: Callable[[], T]) -> T:
-        """Run slow local work without holding up polls and writes. It waits for a thread if none is to be had."""
+        """Run slow local work without holding up polls and writes. It waits a while for a thread if need be."""
         for tries in itertools.count():
             try:
                 working = OFFLOADED.submit(work)
                 break
             except NoThread as error:
                 if tries == _QUIET_THREAD_TRIES:
+                    if not waits_for_threads.get():
+                        raise
                     logging.getLogger("bucketlog").warning("waiting for a thread (%s); check `ulimit -u`", error)
                 await asyncio.sleep(_THREAD_RETRY_S)
         with short_turns():

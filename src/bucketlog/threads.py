@@ -9,13 +9,15 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from contextvars import copy_context
+from contextvars import ContextVar, copy_context
 from functools import partial
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 _MOST_SHARED = 32
+
+waits_for_threads = ContextVar("waits_for_threads", default=False)  # however long the system has none to give
 
 
 class MayStall(partial[T]):

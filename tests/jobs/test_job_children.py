@@ -13,6 +13,7 @@ import pytest
 from waiting import until
 
 import bucketlog
+from bucketlog import environment
 from bucketlog.jobs.definitions import JobDefinition
 
 
@@ -96,6 +97,7 @@ def test_a_runner_that_has_no_thread_for_a_callable_leaves_the_job_to_others(db,
 @pytest.mark.parametrize("lacking", ["threads", "descriptors"])
 def test_a_result_is_kept_through_a_shortage(db, tmp_path, monkeypatch, lacking):
     refusals = iter([True] * 5)
+    monkeypatch.setattr(environment, "_QUIET_THREAD_TRIES", 1)  # after which any other caller gives up
 
     def is_short():
         return (tmp_path / "ended").exists() and next(refusals, False)

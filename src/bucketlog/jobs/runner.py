@@ -43,6 +43,7 @@ from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
 from bucketlog.tasks import start_lazily, stop
+from bucketlog.threads import waits_for_threads
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
@@ -159,6 +160,7 @@ class Runner:
         return len(self._board.running) > len(self._board.orphans)
 
     async def run(self, until_idle: bool) -> None:
+        waits_for_threads.set(True)  # giving up would drop a job's result
         loop, changed = asyncio.get_running_loop(), self._checkout.changed
 
         def wake() -> None:
