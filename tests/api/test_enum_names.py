@@ -4,7 +4,7 @@ from enum import Enum
 
 import pytest
 
-from bucketlog import LeaseHeld
+from bucketlog import JobDefinition, LeaseHeld
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -30,3 +30,15 @@ async def test_it_names_the_same_job_and_queue():
         await db.jobs.submit("bill", id="next", after=[Name.NIGHTLY])
         assert (await db.jobs.cancel(Name.NIGHTLY)).state == (await db.jobs.show("next")).state == "cancelled"
         assert await db.queues.pause(Name.DEPLOY) and not await db.queues.pause("deploy")
+
+
+@virtual
+async def test_it_names_the_same_scheduled_job():
+    async def run(job):
+        ids.append(job.id)
+
+    with World() as world:
+        node, ids, jobs = await world.start("a"), [], {Name.BILL: JobDefinition(function=run, schedule="* * * * *")}
+        await node.db.apply(jobs)
+        await node.run(node.db.work(jobs, max_jobs=1))
+        assert ids == ["bill@2027-01-15T08:01:00Z"]

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, records
 
 import bucketlog
+from bucketlog.local.compaction import Compactor
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.tasks import stop
@@ -357,3 +358,20 @@ async def test_what_an_interrupted_import_left_is_erased_too(importer):
         await a.db.gc(keep_history=0)
         await asyncio.sleep(60)
         assert files_with_secret(world.folder) == []
+
+
+@virtual
+async def test_an_erasure_whose_fold_is_overtaken_tries_again_and_does_not_blame_the_disk(monkeypatch):
+    def lose_the_first(compactor, began, old, new, parts, folded_round, replace_runs=Compactor._replace_runs):
+        if folds.append(parts) or len(folds) > 1:
+            replace_runs(compactor, began, old, new, parts, folded_round)
+
+    with World(tuning=ON_REQUEST) as world:
+        a, folds = await world.start("a", follow=False), []
+        await a.db.put("token", SECRET)
+        await a.db.snapshot()
+        await a.db.delete("token")
+        await a.db.snapshot()
+        monkeypatch.setattr(Compactor, "_replace_runs", lose_the_first)
+        await a.db.gc(keep_history=0)
+        assert len(folds) > 1 and files_with_secret(a.machine.path) == []

@@ -41,7 +41,7 @@ from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
-from bucketlog.tasks import stop
+from bucketlog.tasks import start_lazily, stop
 
 T = TypeVar("T")
 NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot and its completion, or `Conflict`
@@ -248,7 +248,7 @@ class LiveAttempt:
             uploads.append(asyncio.create_task(self._transcript.keep_uploading(generation)))
         if callable(self._definition.function):
             runner.executor.stand_in.start()
-        running = asyncio.create_task(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
+        running = start_lazily(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
             await self._keep_leased(tenure, running)

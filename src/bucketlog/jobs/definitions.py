@@ -104,8 +104,8 @@ def find_definitions(
         if config is None:
             _require_no_nearer_file(workspace, opened_at)
         definitions = read_config(path)
-    for name, given in (functions or {}).items():
-        in_file = definitions.get(require_label(name, "job name"))
+    for label, given in (functions or {}).items():
+        in_file = definitions.get(name := require_label(label, "job name"))
         if not isinstance(given, JobDefinition):
             bare = JobDefinition(function=given)
             given = msgspec.structs.replace(in_file, command=None, function=bare.function) if in_file else bare

@@ -36,6 +36,7 @@ from bucketlog.protocol.records import END
 
 __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
+_PURGE_TRIES: Final = 4
 _LARGE_TAIL_BYTES: Final = 8 << 20
 _MOST_LAYERS_PER_TAIL: Final = 8
 _ROUNDS_PER_WRITE: Final = 256  # they are read back and forgotten together
@@ -250,9 +251,12 @@ class LocalCopy:
 
         False if the disk lacks the room.
         """
-        with suppress(Stopped):
-            self._compactor.purge(quick=False, can_wait=False)
-        return (state := self.files.state()).folded_round >= state.history_round
+        for _ in range(_PURGE_TRIES):  # a neighbour's rewrite can overtake this one, or drop more history
+            with suppress(Stopped):
+                self._compactor.purge(quick=False, can_wait=False)
+            if (state := self.files.state()).folded_round >= state.history_round:
+                return True
+        return False
 
     def unpin(self) -> None:
         """Only views keep files from here on."""
