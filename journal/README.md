@@ -416,5 +416,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-11](bug-apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
 | [ledger-04](bug-ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | open |
 | [known-03](bug-known-03-no-thread-waits-for-ever.md) | a command that can never get a thread waits for ever | fixed |
-| [apis-14](bug-apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | open |
 | [admin-13](bug-admin-13-erasure-blames-the-disk.md) | an erasure blames a disk that has room | fixed |
+| [apis-14](bug-apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |

@@ -1,14 +1,16 @@
 # apis-14: on Python 3.14, a checkout that cannot be entered is passed over
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
 Showed: `-C prod`, for a folder that the user may not search, read and wrote the store of the checkout above it.
 
-Cause: Since Python 3.14, `Path.is_dir` and `Path.exists` give False for any error. `find_folder` relies on their
-raising.
+Cause: Since Python 3.14, `Path.is_dir` and `Path.exists` give False for any error.
 
-No fix has been made. Meanwhile: Use Python 3.13 or older, or keep no checkout inside another.
+Fix: Finding a checkout, its state, its tables and a job's result use `exists` and `is_folder` of `local/disk.py`, which
+raise as older Pythons did. The look for `bucketlog.toml` was left as it is.
 
-Test: `tests/known_issues/test_open_unsearchable_folder.py`, expected to fail.
+Cost: None.
+
+Test: `tests/checkout/test_unsearchable_folders.py`.

@@ -10,7 +10,7 @@ from typing import Any, Final
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.definitions import read_utf8
-from bucketlog.local.disk import entries
+from bucketlog.local.disk import entries, exists
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
 
 _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
@@ -50,7 +50,7 @@ class ResultFile:
         return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
 
     def _read(self) -> Any:
-        if not self.path.exists():
+        if not exists(self.path):
             if not (self.folder / _ID).exists():
                 raise InvalidInput("The folder of BUCKETLOG_RESULT was emptied, so it may have had one.")
             return None

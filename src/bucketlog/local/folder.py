@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from bucketlog.errors import DiskError, NotRestored
-from bucketlog.local.disk import Descriptor, disk_errors, entries, replace_file, sync
+from bucketlog.local.disk import Descriptor, disk_errors, entries, is_folder, replace_file, sync
 from bucketlog.local.group import hand_group_down
 
 FOLDER_NAME = ".bucketlog"
@@ -29,9 +29,9 @@ def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.e
     """The nearest checkout at or above `start`. A job that has gone outside any still has its runner's."""
     path = Path(start).resolve()
     with disk_errors(path):
-        if path.is_dir():
+        if is_folder(path):
             for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
-                if (directory / FOLDER_NAME).is_dir():
+                if is_folder(directory / FOLDER_NAME):
                     return directory / FOLDER_NAME
     raise NotRestored(
         f"There is no checkout in or above {path}", advice="Run `bucketlog join URL` or `bucketlog init URL`."
@@ -63,7 +63,7 @@ def open_folder(
 def shadow_outer_checkout(folder: Path) -> None:
     """Once someone has meant a folder for one store, commands there must not fall through to another."""
     path = folder.parent
-    if any((directory / FOLDER_NAME).is_dir() for directory in (*path.parents, *_runners_workspace(path))):
+    if any(is_folder(directory / FOLDER_NAME) for directory in (*path.parents, *_runners_workspace(path))):
         make_folder(folder)
 
 

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored
-from bucketlog.local.disk import damaged, disk_errors
+from bucketlog.local.disk import damaged, disk_errors, exists
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
@@ -66,7 +66,7 @@ class StateDb:
         self.needs_rewriting, self.rewrite = file.needs_rewriting, file.rewrite
 
     def exists(self) -> bool:
-        return self._sqlite.exists() or self.path.exists()  # in this order, since one goes after the other has come
+        return exists(self._sqlite) or exists(self.path)  # in this order, since one goes after the other has come
 
     def create(self) -> None:
         """Make sure that there is a file, if only to say that the copy has never been restored."""
@@ -76,16 +76,16 @@ class StateDb:
     def _contents(self) -> Contents | None:
         if contents := self._file.contents():
             return contents
-        if self._sqlite.exists():
+        if exists(self._sqlite):
             from bucketlog.local.sqlite_state import read_changes
 
             try:
                 changes = read_changes(self._sqlite)
                 if (reached := self.furthest_position()) and reached != _furthest([changes[-1].state]):
                     OwedRound(self._folder).add(reached.round)  # SQLite passes over a damaged end of its log in silence
-                self._file.install(changes, lambda: not self.path.exists())
+                self._file.install(changes, lambda: not exists(self.path))
             except (Corrupt, DiskError):
-                if not self.path.exists():  # or another process has converted it under us
+                if not exists(self.path):  # or another process has converted it under us
                     raise
         return self._file.contents()
 

@@ -16,7 +16,7 @@ from msgspec import Struct
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.local import disk
-from bucketlog.local.disk import Descriptor, LacksFile, damaged, disk_errors, entries, remove_tree, try_lock
+from bucketlog.local.disk import Descriptor, LacksFile, damaged, disk_errors, entries, exists, remove_tree, try_lock
 from bucketlog.local.table import Table
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
@@ -125,7 +125,7 @@ def sealed_positions(folder: Path) -> list[Position]:
 
 
 def has_sealed_table_set(folder: Path) -> bool:
-    return any((path / _LIST).exists() for path in entries(folder / SHELVES))
+    return any(exists(path / _LIST) for path in entries(folder / SHELVES))
 
 
 def sweep(folder: Path, current: Callable[[], Collection[str]], make_durable: Callable[[], None]) -> bool:

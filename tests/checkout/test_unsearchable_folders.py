@@ -2,16 +2,14 @@
 
 import errno
 import os
-from contextlib import suppress
 from pathlib import Path
 
-from open_bugs import expect, open_bug
+import pytest
 
 from bucketlog import DiskError
 from bucketlog.local.folder import find_folder
 
 
-@open_bug("apis-14")
 def test_a_checkout_that_cannot_be_entered_is_not_passed_over_for_the_one_above(tmp_path, monkeypatch):
     def stat(path, real=os.stat, **options):
         if Path(path).parent == inner:
@@ -21,7 +19,7 @@ def test_a_checkout_that_cannot_be_entered_is_not_passed_over_for_the_one_above(
     inner = tmp_path / "inner"
     for folder in tmp_path, inner:
         (folder / ".bucketlog").mkdir(parents=True)
-    with monkeypatch.context() as patches, suppress(DiskError):
+    with monkeypatch.context() as patches, pytest.raises(DiskError, match="Permission denied"):
         patches.setattr(os, "stat", stat)
         patches.setattr(Path, "is_dir", lambda path: os.path.isdir(path))
-        expect(find_folder(inner).parent == inner, "it found the outer checkout")
+        find_folder(inner)
