@@ -11,4 +11,4 @@ Cause: `tell_gatherers` notes a saved write only on its direct awaiter, so the i
 
 No fix has been made. Meanwhile: Make the write a direct child of the `gather` or `TaskGroup`.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Test: `tests/known_issues/test_open_late_finds.py`, expected to fail.

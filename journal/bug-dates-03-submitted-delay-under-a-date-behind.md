@@ -10,4 +10,4 @@ Cause: `learn_time` accepts 30 s of steady dates, even if the machine and the lo
 
 No fix has been made. Meanwhile: Submit no delayed job while the bucket's date is wrong.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Test: `tests/known_issues/test_open_late_finds.py`, expected to fail.
