@@ -418,9 +418,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [known-03](bug-known-03-no-thread-waits-for-ever.md) | a command that can never get a thread waits for ever | fixed |
 | [admin-13](bug-admin-13-erasure-blames-the-disk.md) | an erasure blames a disk that has room | fixed |
 | [apis-14](bug-apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |
-| [dates-01](bug-dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts others out of a shared checkout | open |
-| [dates-02](bug-dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write under two of asyncio's helpers | open |
-| [dates-03](bug-dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | open |
+| [dates-01](bug-dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts the group out of a shared checkout | fixed |
+| [dates-02](bug-dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
+| [dates-03](bug-dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
 | [standin-01](bug-standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | open |
 | [standin-02](bug-standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | open |
 | [standin-03](bug-standin-03-mark-dropped-when-runner-wakes.md) | a retry starts beside a timed-out thread that had kept the GIL | open |

@@ -1,15 +1,16 @@
-# dates-01: a part from a member's cache shuts others out of a shared checkout
+# dates-01: a part from a member's cache shuts the group out of a shared checkout
 
-State: open
+State: fixed
 
-Found by: a tester, a model.
+Found by: a tester of the fixes, a model.
 
-Showed: In a shared checkout, a read by a member who has another checkout of that store can leave files that the others
-cannot open.
+Showed: After a restore by a member who had another checkout of the store, the others' commands exited with 1.
 
-Cause: Parts come from the cache by hard link, and keep the group and mode of the checkout that downloaded them. Between
-two shared checkouts it came with the fix to hang-28.
+Cause: Parts come from the cache by hard link, and keep their group and mode. The default ACL of hang-28's fix made it
+commoner, by taking away others' right to read.
 
-No fix has been made. Meanwhile: Set `BUCKETLOG_CACHE=off` for a shared checkout.
+Fix: A part that the folder's group could not read is copied.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: Such a part takes its space twice.
+
+Test: `test_a_part_from_a_members_other_checkout_is_open_to_the_group`, in `tests/checkout/test_group_checkouts.py`.

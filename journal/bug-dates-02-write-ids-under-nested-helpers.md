@@ -1,14 +1,17 @@
-# dates-02: `write_ids` misses a write under two of asyncio's helpers
+# dates-02: `write_ids` misses a write that was saved under two of asyncio's helpers
 
-State: open
+State: fixed
 
-Found by: a tester, a model.
+Found by: a tester of the fixes, a model.
 
-Showed: After a timeout, `write_ids` says that nothing was written if the write was under two helpers, as in
-`gather(wait_for(...))`.
+Showed: After a timeout around `gather(wait_for(put), slow)` or `gather(gather(put), slow)`, it said that nothing was
+written.
 
-Cause: `tell_gatherers` notes a saved write only on its direct awaiter, so the ids are lost once that has ended.
+Cause: A saved write was named only to its direct awaiter.
 
-No fix has been made. Meanwhile: Make the write a direct child of the `gather` or `TaskGroup`.
+Fix: It is named to every `gather`, group and `wait_for` above it, up to the first of the user's own code.
 
-Test: `tests/known_issues/test_open_late_finds.py`, expected to fail.
+Cost: None known.
+
+Test: `test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers`, in
+`tests/writer/test_interruptions.py`.

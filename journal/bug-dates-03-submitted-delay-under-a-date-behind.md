@@ -1,13 +1,19 @@
 # dates-03: a delay that is submitted while the bucket's date is behind is cut short
 
-State: open
+State: fixed
 
-Found by: a tester, a model.
+Found by: a tester of the fixes, a model.
 
-Showed: A job that is submitted while the bucket's date is behind can start that much before its `delay` ends.
+Showed: With that date 10 minutes behind for 31 s, a job with a delay of 9 minutes started at once.
 
-Cause: `learn_time` accepts 30 s of steady dates, even if the machine and the log both say that it is later.
+Cause: A submission believed a date that had settled, though the machine and the log were both later. The fix of job-28
+had covered only a runner's delays.
 
-No fix has been made. Meanwhile: Submit no delayed job while the bucket's date is wrong.
+Fix: If the log is later than the bucket's date, the delay is counted from the later of the bucket's and the machine's.
 
-Test: `tests/known_issues/test_open_late_finds.py`, expected to fail.
+Cost: None known.
+
+Test: `test_a_delay_that_is_submitted_while_the_buckets_date_is_behind_the_logs_is_kept`, in
+`tests/jobs/test_job_clocks.py`.
+
+Limit: A log that has been silent for longer than the date is wrong by cannot contradict it.

@@ -11,7 +11,7 @@ import boto3
 import botocore.config
 import botocore.exceptions
 
-from bucketlog_lab.store.server.ports import free_port
+from bucketlog_lab.store.server.ports import bound_socket
 from bucketlog_lab.store.settings import client_environ
 
 START_TIMEOUT_S = 60
@@ -45,7 +45,9 @@ class Minio:
 
 @contextmanager
 def running_minio(folder):
-    address = f"127.0.0.1:{free_port('127.0.0.1', 0)}"
+    # MinIO binds seconds later. Until then this keeps the kernel from giving the port to another test's server.
+    reservation = bound_socket("127.0.0.1", 0, shared=False)
+    address = f"127.0.0.1:{reservation.getsockname()[1]}"
     minio = Minio(f"http://{address}", secrets.token_hex(16))
     environ = {
         "PATH": os.environ["PATH"],
@@ -61,7 +63,8 @@ def running_minio(folder):
         command = ["minio", "server", "--quiet", "--address", address, str(folder / "data")]
         process = subprocess.Popen(command, env=environ, stdout=output, stderr=output)
     try:
-        create_bucket_when_up(minio, process, log)
+        with reservation:
+            create_bucket_when_up(minio, process, log)
         yield minio
     finally:
         process.kill()

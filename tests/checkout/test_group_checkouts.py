@@ -102,3 +102,15 @@ async def test_an_erasure_reaches_the_cache_of_a_member_who_was_not_first_to_see
         for member in "second", "first":
             await sync_as(member)
         assert holders() == []
+
+
+@virtual
+async def test_a_part_from_a_members_other_checkout_is_open_to_the_group():
+    with World(tuning=ON_REQUEST) as world:
+        a, folder = await world.start("a"), await given_to_a_group(world)
+        await bulk_import(a.db, {"imported": 1})
+        world.machine("shared").beside(own := world.machine("own").with_cache())
+        await (await world.start("own")).db.close()
+        assert [part.chmod(0o600) for part in (own.cache / "bucketlog-parts").iterdir()]
+        await (await world.start("shared")).db.sync()
+        assert all(part.stat().st_mode & stat.S_IRGRP for part in folder.glob("shelves/*/*"))

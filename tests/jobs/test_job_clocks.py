@@ -426,3 +426,16 @@ async def test_a_new_runners_doubt_of_the_date_moves_no_delay_that_it_sets(world
     await spell
     await until(lambda: len(starts) == 4, 400)
     assert all(300 <= start[2] - starts[0][2] < 340 for start in starts[2:])
+
+
+@pytest.mark.parametrize("error_s", [-40, -600, -MONTH_S])
+@virtual
+async def test_a_delay_that_is_submitted_while_the_buckets_date_is_behind_the_logs_is_kept(world, starts, error_s):
+    await start_runner(world, "runner", starts.definition())
+    await (await world.start("user", follow=False)).db.close()
+    await asyncio.sleep(5)
+    user, began_at = world.machine("user").new_node(), true_time()
+    world.bucket.inject("wrong_date", client=user.name, seconds=error_s)
+    await (await user.open(follow=False)).jobs.submit("job", delay=540)
+    await until(lambda: starts, 600)
+    assert starts[0][2] - began_at >= 540

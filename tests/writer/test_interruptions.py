@@ -545,3 +545,23 @@ def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url
             assert blocking.get("k").value == ("stopped" if ends else "running")
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+NESTINGS = {
+    "gather(gather)": lambda put, slow: asyncio.gather(asyncio.gather(put), slow),
+    "gather(wait_for)": lambda put, slow: asyncio.gather(asyncio.wait_for(put, 30), slow),
+    "group(wait_for)": lambda put, slow: grouped(lambda: asyncio.wait_for(put, 30), lambda: slow),
+    "wait_for(gather)": lambda put, slow: asyncio.wait_for(asyncio.gather(put, slow), 30),
+    "gather(wait_for(gather))": lambda put, slow: asyncio.gather(asyncio.wait_for(asyncio.gather(put), 30), slow),
+}
+
+
+@pytest.mark.parametrize("nested", NESTINGS.values(), ids=NESTINGS)
+@virtual
+async def test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers(nested):
+    with World() as world:
+        db = (await world.start("a")).db
+        with pytest.raises(TimeoutError) as timed_out:
+            async with asyncio.timeout(5):
+                await nested(db.put("k", 1), asyncio.sleep(60))
+        assert [(await db.outcome(id)).saved for id in write_ids(timed_out.value)] == [True]

@@ -125,11 +125,13 @@ async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: flo
 
 async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     """Whether it had to change their times."""
-    if any(job.due_at for job in jobs.values()):
+    if is_delayed := any(job.due_at for job in jobs.values()):
         await learn_time(checkout)
     elif jobs and not checkout.client.clock.has_heard:
         await checkout.sync()
-    now = round(checkout.client.clock.present(), 3)
+    clock = checkout.client.clock
+    is_behind_the_log = is_delayed and checkout.position.time > clock.present() + _CLOCK_LAG_S
+    now = round(clock.present_at_latest() if is_behind_the_log else clock.present(), 3)
     if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
         return False
     for id, job in jobs.items():

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError
+from bucketlog.local.group import is_readable_for_group
 
 
 class LacksFile(Corrupt):
@@ -137,15 +138,18 @@ def replace_file(path: Path, content: bytes, writer: str, *, durable: bool = Fal
 
 
 def link(source: Path, target: Path) -> None:
-    """Give an immutable file a second name, or copy it where the file system has no hard links."""
+    """Give an immutable file a second name, or copy it where a link is impossible, or would shut out a group."""
     try:
-        os.link(source, target)
+        if is_readable_for_group(source, target.parent):
+            os.link(source, target)
+            return
     except OSError as error:
         if error.errno not in (errno.EPERM, errno.EMLINK, errno.EXDEV, errno.ENOTSUP):
             raise
-        import shutil
+    import shutil
 
-        shutil.copyfile(source, target)
+    with source.open("rb") as old, target.open("xb") as new:  # as a link would, it spares a file that is there
+        shutil.copyfileobj(old, new)
 
 
 def entries(folder: Path) -> list[Path]:

@@ -35,6 +35,14 @@ def hand_group_down(folder: Path) -> None:
                         os.setxattr(descriptor, _DEFAULT_ACL, _OWNER_AND_GROUP)
 
 
+def is_readable_for_group(file: Path, folder: Path) -> bool:
+    """Whether all who share the folder could read a link to the file, which would keep its group and its mode."""
+    if not (shared := folder.stat()).st_mode & stat.S_IWGRP:
+        return True
+    found = file.stat()
+    return bool(found.st_mode & (stat.S_IRGRP if found.st_gid == shared.st_gid else stat.S_IROTH))
+
+
 def _may_get_acl(folder: Path | int) -> bool:
     """Whether it has none, on a file system that has them. An administrator's stays as it is."""
     if not hasattr(os, "getxattr"):

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from traceback import walk_tb
+from types import FrameType
 from typing import Any, Final
 from weakref import WeakKeyDictionary
 
@@ -39,11 +40,23 @@ def tell_cancellers(ids: Sequence[str]) -> None:
 
 def tell_gatherers(ids: Sequence[str]) -> None:
     """The current task's result is that these are saved. Whoever is cancelled as they await it drops it."""
-    for awaiter in _awaiters(task) if (task := asyncio.current_task()) else ():
-        if not isinstance(awaiter, asyncio.Task):
-            _note(awaiter, ids)
-    if task:
-        _name_if_result_is_dropped(task, ids)
+    nodes: list[asyncio.Future[Any]] = [task] if (task := asyncio.current_task()) else []
+    for node in nodes:
+        for awaiter in list(_awaiters(node)):
+            if not isinstance(awaiter, asyncio.Task):
+                _note(awaiter, ids)
+            if isinstance(awaiter, asyncio.Future) and (_is_gathering(awaiter) or _is_wait_for(awaiter)):
+                nodes += [awaiter] * (awaiter not in nodes)
+        if isinstance(node, asyncio.Task):
+            _name_if_result_is_dropped(node, ids)
+
+
+def first_frame(task: asyncio.Future[Any]) -> FrameType | None:
+    """Of its coroutine, or of the one that it only gives a timeout."""
+    frame = _frame_of(task)
+    while frame and _is_frame_of_wait_for(frame):
+        frame = getattr(frame.f_locals.get("fut"), "cr_frame", None)
+    return frame
 
 
 def ids_dropped_by(error: BaseException) -> list[str]:
@@ -96,7 +109,19 @@ def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) 
 def _hand_on(gathering: asyncio.Future[Any]) -> None:
     _gatherings.pop(gathering, None)
     if isinstance(error := getattr(gathering, "_exception", None), asyncio.CancelledError):
-        vars(error).setdefault(IDS, []).extend(_ids_under.pop(gathering, ()))
+        vars(error).setdefault(IDS, []).extend(_ids_under.get(gathering, ()))
+
+
+def _frame_of(task: asyncio.Future[Any]) -> FrameType | None:
+    return getattr(task.get_coro(), "cr_frame", None) if isinstance(task, asyncio.Task) else None
+
+
+def _is_wait_for(task: asyncio.Future[Any]) -> bool:
+    return (frame := _frame_of(task)) is not None and _is_frame_of_wait_for(frame)
+
+
+def _is_frame_of_wait_for(frame: FrameType) -> bool:
+    return frame.f_code.co_name == "wait_for" and frame.f_globals.get("__package__") == "asyncio"
 
 
 def _is_gathering(node: Node) -> bool:

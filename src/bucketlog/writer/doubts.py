@@ -17,7 +17,7 @@ from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, rem
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
-from bucketlog.writer.awaiters import IDS, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
+from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
 from bucketlog.writer.order import blocked_loop
 from bucketlog.writer.pending import Write
 
@@ -67,7 +67,7 @@ def naming_to_awaiters() -> Iterator[None]:
 
 def _is_whole_task() -> bool:
     """Whether the task is a call of the API and no more, so that none of the user's code hears how it ends."""
-    frame = getattr((task := asyncio.current_task()) and task.get_coro(), "cr_frame", None)
+    frame = first_frame(task) if (task := asyncio.current_task()) else None
     return frame is not None and frame.f_globals.get("__package__") == "bucketlog.api"
 
 
