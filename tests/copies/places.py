@@ -1,7 +1,5 @@
 """Stores at several places of one virtual bucket."""
 
-from upkeep_helpers import spares_in
-
 from bucketlog import aio
 from bucketlog.protocol.encoding import Kind, kind_of
 
@@ -37,6 +35,4 @@ def open_places(world):
 
 
 def contents(place):
-    """Without spares, since that of the last write may still be on its way."""
-    keys = set(place.keys()) - set(spares_in(place))
-    return {key: place.read(key) for key in sorted(keys) if not key.startswith("probe/")}
+    return {key: place.read(key) for key in place.keys() if not key.startswith("probe/")}  # noqa: SIM118

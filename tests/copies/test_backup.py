@@ -39,6 +39,7 @@ async def test_a_backup_has_the_records_history_and_jobs_and_takes_no_write(url,
         output = f"output/{'0' * 32}/{7:015d}/end"
         world.bucket.write(output, b"{}")
         world.bucket.write(names.BELL, b"a post")
+        await asyncio.sleep(1)  # for the last write's spare
         before, made = contents(world.bucket), await a.db.backup(url, endpoint=endpoint)
         assert contents(world.bucket) == before and made.commit == a.db.position.commit
         place, b = world.bucket.place(url, endpoint), await start_at(world, "b", url, endpoint)

@@ -45,6 +45,7 @@ async def die_before_opening(world, node, target, **options):
 async def test_writes_since_a_rollback_are_discarded_only_on_request(target, ours, theirs):
     with World(tuning=ON_REQUEST) as world:
         a, b = await forked(world, ours, theirs)
+        await asyncio.sleep(1)  # for the last write's spare
         held, before = await kept_records(a), contents(world.bucket)
         plan = await recover_to(a, target, dry_run=True)
         assert plan.abandoned_commit == theirs + 1 and "DISCARDED" in plan.finding

@@ -12,7 +12,7 @@ from places import BACKUP, open_places
 from test_chained_disasters import Story
 from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
 
-from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused
+from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused, Unavailable
 from bucketlog.checkout import kept_copies
 from bucketlog.protocol import names
 from bucketlog.protocol.position import RECOVERY_GAP
@@ -26,6 +26,7 @@ class Saga(Story):
     def __init__(self, world, seed):
         super().__init__(world, seed)
         self.commits = {}  # by key
+        self.untraceable = set()  # commits of a recovered store that was then lost whole
         self.last_commit = 0
         self.has_forked = False  # some saved write has been lost, so that two histories may meet
 
@@ -50,8 +51,8 @@ class Saga(Story):
     async def recover_from_a_disaster(self):
         """False if there was nothing to recover."""
         rng, survived = self.rng, self.strike()
-        if not self.place.objects:  # nothing shows any more which numbers earlier recoveries gave out
-            self.commits = {key: commit for key, commit in self.commits.items() if commit < RECOVERY_GAP}
+        if not self.place.objects:
+            self.untraceable |= {commit for commit in self.commits.values() if commit > RECOVERY_GAP}
         nodes = [node for node in self.nodes if node.db._checkout.bucket.url == self.url]
         if not nodes:
             return False
@@ -101,7 +102,8 @@ class Saga(Story):
                 assert held - self.undone <= kept or kept_copies(node.db._checkout.folder)
         for key, commit in self.commits.items():
             if key not in kept and not self.was_rolled_back:  # or its number may have been given twice
-                with pytest.raises(HistoryGone):
+                is_ahead = commit in self.untraceable and commit > db.position.commit  # the open bug recover-22
+                with pytest.raises(Unavailable if is_ahead else HistoryGone):
                     await db.sync(to=commit)
 
 
