@@ -367,6 +367,15 @@ async def test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end(w
 
 
 @virtual
+async def test_a_runner_follows_a_bucket_that_stays_far_ahead_after_an_hour(world, starts):
+    await (await world.start("me", follow=False)).db.jobs.submit("job", delay=5 * 3600)
+    world.bucket.clock_error_s, began_at = 86400, true_time()
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 3700)
+    assert 3590 < starts[0][2] - began_at < 3615
+
+
+@virtual
 async def test_two_dates_that_leap_ahead_prune_nothing_until_they_have_lasted(starts):
     with World(tuning=Tuning(job_prune_interval_s=600)) as world:
         me = await world.start("me", follow=False)

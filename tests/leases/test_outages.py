@@ -124,9 +124,9 @@ async def is_replaced_by_a_lone_watcher(seed, failing, within_s):
 
 
 def test_a_watcher_does_not_take_half_of_its_requests_failing_for_an_outage():
-    """Any run of failures is possible, so a few takeovers are later: 10 of 600, when last counted."""
+    """Any run of failures is possible, so about one takeover in a hundred is later."""
     late = [seed for seed in range(200) if not is_replaced_by_a_lone_watcher(seed, 0.5, TTL + 15)]
-    assert len(late) <= 9
+    assert len(late) <= 6 and sum(seed < 50 for seed in late) <= 3
     assert all(is_replaced_by_a_lone_watcher(seed, 0.5, 3 * TTL) for seed in late)
 
 

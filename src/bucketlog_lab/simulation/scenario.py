@@ -182,8 +182,11 @@ async def _audit(client: Client) -> None:
 
 def _heed_a_warning_of_dates(client: Client) -> None:
     """A runner that says so holds delayed jobs for up to an hour, or until its date and the bucket's agree."""
+    clock, bucket = client.node.machine.clock, client.stage.world.bucket
+    if (bucket.clock_error_s - clock.wall_error_s) / 2 <= _WARNING_HEEDED_S:  # its wait should have ended by itself
+        return
     if any(text.startswith(f"{client.name} logs: The bucket's date is ahead") for _, text in client.stage.notes):
-        client.node.machine.clock.wall_error_s = client.stage.world.bucket.clock_error_s
+        clock.wall_error_s = bucket.clock_error_s
 
 
 async def _read_log(client: Client) -> None:
