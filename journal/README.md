@@ -427,3 +427,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | open |
 | [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs for ever | open |
 | [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a call in a helper module makes a missing library fail the job | open |
+| [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | open |

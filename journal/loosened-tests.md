@@ -40,8 +40,10 @@ knows two histories.
 Commit c8696f7. **The first test was wrong:** when requests fail at random, no bound holds for every run. But 3 late
 of 50 is looser than the promised 1 in 100. None of the 50 seeds is late now, and a late one must end within three TTLs.
 
-Done, with more seeds: it allows 9 of 200. A limit of 1 in 50 was tried first, and failed after an unrelated change. Over 600
-seeds, 10 takeovers were late, so such a limit fails one draw in five. That count neither confirms 1 in 100 nor rules it out.
+Done: it allows 6 of 200, and still only 3 of the first 50. At the promised rate, that fails about one draw in 200. A limit
+of 1 in 50 would fail one in eleven, and did fail after an unrelated change. Of the same 1,000 seeds, 11 are late on 0.2.0, by up
+to 23 s, and 9 on 0.2.1, by up to 10 s. So the promise has no margin. In each of the eight that were traced, the closing
+commit or the revocation took 10 to 21 s to get through its retries.
 
 ## loose-05: the order of a backlog
 
@@ -80,3 +82,22 @@ of outages still pass.
 
 Done, in `tests/leases/test_outages.py`: both second looks, and both signs that a watcher began during an outage. Each of
 the four was taken out, and its test failed. The lesser survivors remain.
+
+## Changes between 0.2.0 and 0.2.1
+
+A model that wrote none of them read each change to a test, the simulation or the checker. These ask less than they did.
+
+| Test | What it no longer asks | Why that stays |
+|---|---|---|
+| The simulation's audit | That delayed jobs end unaided, if the bucket's date is over 20 minutes ahead and the runner has warned of it. After 600 s, its machine's date is set. | The fix of [job-28](bug-job-28-wrong-date-starts-early.md) holds them for up to an hour. `test_job_clocks.py` checks that hour. Seed 2419, which met it, ends unaided if given the hour. |
+| `test_repeated_disasters.py` | `HistoryGone` for a lost recovery's commit that is above the store's last. It must time out. | That is the open bug [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md). |
+| The same | That `recover` asks for `--discard` only once a record was lost. A lost commit is enough. | A commit that changes no record forks the log too. |
+| `test_lease_guards.py`, a heartbeat that cannot be revoked | Closing within a TTL of the healing, if there never was a heartbeat. It has 5 s more. | Counting from an absence was [job-13](bug-job-13-deleted-heartbeat.md). With a heartbeat, the old limit holds. |
+| The plant `a_move_forgets_the_heartbeats` | That random faults alone reveal it. Renewals are kept at the old place. | With markers, no seed that was tried did. Three tests in `test_move.py` fail with that bug, unaided. |
+| `test_crowds.py`, merges are outlined later | An outline for the oldest segment. One small segment may lack it, and no other. | Outlines are optional, and a small segment may not fit its neighbour. It fails if a crowd's merges are not kept small. |
+| `test_polling.py`, a lone commit | 3 and 5 requests. They are 4 and 7. | Each round now has a spare. |
+| `test_known_upkeep_failures.py`, wal3 | That spares at or above the floor count among what is left. | They are not garbage yet. |
+| `test_left_out.py`, an unfinished recovery's snapshot | That the erasure in its set-up finishes. | A snapshot under 10 minutes old may belong to a recovery that is still running. |
+
+Two more were loosened without need, and are strict again. Tests that a place is unchanged had left spares out, and the
+chained recoveries had stopped checking every commit of a recovery that was lost whole.
