@@ -99,5 +99,12 @@ A model that wrote none of them read each change to a test, the simulation or th
 | `test_known_upkeep_failures.py`, wal3 | That spares at or above the floor count among what is left. | They are not garbage yet. |
 | `test_left_out.py`, an unfinished recovery's snapshot | That the erasure in its set-up finishes. | A snapshot under 10 minutes old may belong to a recovery that is still running. |
 
-Two more were loosened without need, and are strict again. Tests that a place is unchanged had left spares out, and the
-chained recoveries had stopped checking every commit of a recovery that was lost whole.
+Three more were loosened without need, and are strict again. Tests that a place is unchanged had left spares out. The
+chained recoveries had stopped checking any commit of a recovery that was lost whole. The failing disk had spared `scandir`.
+
+The known issues' tests of 0.2.0 were also run unchanged. Four fail although their bugs are fixed, and were rewritten:
+
+- recover-07: the erasure now refuses for ten minutes, and says so.
+- wrong-15: a spare now keeps the commit that it meant to lose.
+- job-13: the holder now keeps its lease, so the waiter gets none.
+- loss-51: its bucket passed for Amazon S3, which is trusted to honour `If-Match`. It passes on one that is like MinIO.

@@ -17,8 +17,8 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
 
-NAMES = "open read pread write pwrite ftruncate fsync rename replace link unlink mkdir stat fstat listdir access"
-OPERATIONS = [(io, "open"), (builtins, "open"), *((os, name) for name in NAMES.split())]
+NAMES = "open read pread write pwrite ftruncate fsync rename replace link unlink mkdir stat fstat listdir scandir"
+OPERATIONS = [(io, "open"), (builtins, "open"), (os, "access"), *((os, name) for name in NAMES.split())]
 
 
 class FailingDisk:
