@@ -428,3 +428,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs for ever | open |
 | [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a call in a helper module makes a missing library fail the job | open |
 | [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | open |
+| [dates-04](bug-dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
+| [dates-05](bug-dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
+| [dates-06](bug-dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
+| [rescue-01](bug-rescue-01-recover-drops-an-earlier-recoverys-writes.md) | `recover` drops the writes that followed an earlier recovery | fixed |
+| [rescue-02](bug-rescue-02-two-moves-one-departure.md) | a rollback to between two moves leaves two stores live | fixed |
+| [spares-01](bug-spares-01-gc-deletes-the-only-spares.md) | collection deletes the only spares | fixed |
+| [spares-02](bug-spares-02-late-spare-undoes-an-erasure.md) | a late spare undoes an erasure | fixed |
+| [spares-03](bug-spares-03-notice-destroys-a-saved-write.md) | the notice overwrites a write that 0.2.0 has reported | fixed |

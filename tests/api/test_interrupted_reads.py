@@ -192,3 +192,20 @@ async def test_a_feed_that_is_left_alone_after_timeouts_misses_and_repeats_nothi
             await asyncio.sleep(pause_s)
             assert feed.commit < saved.commit
             assert (await anext(feed)).value == number
+
+
+@virtual
+async def test_a_feed_raises_although_each_read_is_cut_short():
+    with World() as world:
+        a = await world.start("a")
+        for number in range(2):
+            await a.db.put("k", number)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        world.bucket.distances_s["a"] = 0.1
+        feed = a.db.watch(after=0)
+        with pytest.raises(bucketlog.HistoryGone):
+            for _ in range(20):
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(anext(feed), 0.05)
+                await asyncio.sleep(2)

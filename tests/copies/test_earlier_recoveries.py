@@ -147,3 +147,21 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(s
             await c.db.sync(to=lost)
         if second == "the same checkout":
             await c.db.sync(to=kept)
+
+
+@virtual
+async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_dropped_unasked():
+    with World(tuning=ON_REQUEST) as world:
+        a, x = await idle(world, "a", "x")
+        await a.db.put("k", 1)
+        await x.db.sync()
+        earlier = world.bucket.read("head")
+        world.bucket.delete("head")
+        await recover_to(x, None)
+        await x.db.put("saved", 1)
+        await asyncio.sleep(5)
+        world.bucket.write("head", earlier)
+        await fill(a.db, 40)
+        world.bucket.delete("head")
+        with pytest.raises(Diverged):
+            await recover_to(a, None)

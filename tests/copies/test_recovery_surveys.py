@@ -105,3 +105,18 @@ async def test_a_head_that_is_listed_and_never_found_is_replaced_on_request_if_i
             with pytest.raises(OutcomeUnknown):
                 await recover_to(a, None, timeout=3, discard=True)
             assert world.bucket.read("head") == before
+
+
+@virtual
+async def test_a_rollback_to_between_two_moves_that_a_checkout_followed_at_once_does_not_leave_two_live():
+    with World(tuning=ON_REQUEST) as world:
+        a, mover = await idle(world, "a", "mover")
+        await a.db.put("k", 1)
+        await mover.db.move(THIRD)
+        earlier = {url: dict(world.bucket.place(url).objects) for url in (HOME, THIRD, NEW)}
+        await mover.db.move(NEW)
+        await a.db.put("k", 2)
+        for url, objects in earlier.items():
+            world.bucket.place(url).objects = objects
+        with pytest.raises(NotLive, match=THIRD):
+            await recover_to(await start_at(world, "a", NEW, follow=False), None)

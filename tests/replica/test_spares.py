@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
-from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
 from bucketlog_lab.simulation import virtual
@@ -155,7 +155,9 @@ async def test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_wri
     world.bucket.write("head", stalled)
     with pytest.raises(Unavailable, match="two writes of round 1"):
         await c.run(c.db.put("built on it", 1))
-    await recover(d)
+    with pytest.raises(Diverged):  # nothing shows that the stalled write was never reported
+        await recover(d)
+    await recover(d, discard=True)
     assert await joined_records(world) == saved
 
 
@@ -201,3 +203,58 @@ async def test_an_erasure_leaves_no_value_in_a_spare(world, is_like_minio):
     assert history_round >= deleted.commit
     for key in spares_in(world.bucket):
         assert decode_frames(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).payload)[0].round > history_round
+
+
+@either_server
+@pytest.mark.parametrize("keep_history", [0, 2])
+@virtual
+async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, is_like_minio, keep_history):
+    world.bucket.is_like_minio = is_like_minio
+    a, b = await start(world, "ab")
+    await a.run(a.db.put("before", 1))
+    await a.run(a.db.snapshot())
+    await a.run(fill(a.db, 5))
+    await asyncio.sleep(10)
+    await a.run(a.db.gc(keep_history=keep_history))
+    await a.run(fill(a.db, 5, prefix="after"))
+    await a.run(a.db.close())
+    world.bucket.delete("head")
+    await recover(b)
+    assert len(await joined_records(world)) == 11
+
+
+@either_server
+@virtual
+async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world, is_like_minio):
+    world.bucket.is_like_minio = is_like_minio
+    a, b = await world.start("a", follow=False, timeout=60), await world.start("b", follow=False)
+    cut_off = world.bucket.inject("internal", "PUT", "lineages/", client="a")
+    writing = a.spawn(a.db.put("secret", 1))
+    await cut_off.reached()
+    a.machine.freeze()
+    await b.run(b.db.delete("secret"))
+    await b.run(b.db.snapshot())
+    await b.run(b.db.gc(keep_history=0))
+    world.bucket.heal()
+    a.machine.thaw()
+    await asyncio.gather(writing, asyncio.sleep(30), return_exceptions=True)
+    spares = [
+        decode_frames(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).payload) for key in spares_in(world.bucket)
+    ]
+    assert min(frames[0].round for frames in spares) > head_of(world).index.history_round
+
+
+@virtual
+async def test_a_round_that_an_older_release_reported_is_not_lost_unasked_with_its_head(world):
+    a, b, c = await start(world, "abc")
+    await a.run(a.db.put("first", 1))
+    earlier = world.bucket.read("head")
+    await a.run(fill(a.db, 3))
+    world.bucket.write("head", earlier)
+    b.bucket.may_swap_twice = False  # so it asks no spare, as 0.2.0 does not
+    world.bucket.inject("hang", "PUT", "lineages/", client="b")
+    await b.run(b.db.put("saved", 1))
+    with pytest.raises(Unavailable, match="two writes"):
+        await c.run(c.db.put("k", 1))
+    with pytest.raises(Diverged):
+        await recover(a)

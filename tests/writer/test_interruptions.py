@@ -565,3 +565,42 @@ async def test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_help
             async with asyncio.timeout(5):
                 await nested(db.put("k", 1), asyncio.sleep(60))
         assert [(await db.outcome(id)).saved for id in write_ids(timed_out.value)] == [True]
+
+
+def test_a_coroutines_blocking_write_leaves_the_async_ones_alone(url, tmp_path, monkeypatch):
+    swap, is_sent, has_written = Replica.swap, asyncio.Event(), asyncio.Event()
+
+    async def hold_the_first(*arguments):
+        if not is_sent.is_set():
+            is_sent.set()
+            await has_written.wait()
+        return await swap(*arguments)
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            writing = asyncio.create_task(db.put("async", 1))
+            await is_sent.wait()
+            blocking.put("blocking", 1)
+            assert checkout_of(blocking._inner).position.round == 1
+            has_written.set()
+            await writing
+
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as blocking:
+        monkeypatch.setattr(Replica, "swap", hold_the_first)
+        asyncio.run(main())
+
+
+@virtual
+async def test_a_write_is_refused_if_the_notes_of_killed_ones_cannot_be_listed(monkeypatch):
+    def failing(path, listdir=os.listdir):
+        if str(path).endswith("sending"):
+            raise OSError(errno.EIO, "Input/output error")
+        return listdir(path)
+
+    with World() as world:
+        db = (await world.start("a")).db
+        with monkeypatch.context() as patch, pytest.raises(DiskError):
+            patch.setattr(os, "listdir", failing)
+            await db.put("k", 1)
+        assert (await db.put("k", 1)).commit == 1

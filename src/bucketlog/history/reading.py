@@ -49,7 +49,7 @@ class Resumable(Generic[T]):
         if self._reading and self._reading.cancelling():
             await asyncio.wait([self._reading])
         reading = self._reading
-        if reading is None or (reading.done() and (reading.cancelled() or reading.exception())):
+        if reading is None or reading.cancelled():
             reading = self._reading = asyncio.create_task(self._read_batch())
             reading.add_done_callback(retrieve_failure)
         try:

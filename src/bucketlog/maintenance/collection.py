@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes, read_manifest
+from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes, read_manifest, spares_of_unsealed
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import setting
 from bucketlog.history.archive import Archive, Wanted
@@ -234,7 +234,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     """Raises unless every manifest was read."""
     index = head.index
     needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
-    needed |= {names.outline_of(segment.key) for segment in index.segments}
+    needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
 
     async def add_parts(snapshot: SnapshotRef) -> None:
         needed.update([part.key for part in (await read_manifest(client, snapshot)).parts])

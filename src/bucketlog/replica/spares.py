@@ -11,11 +11,12 @@ from contextlib import suppress
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, Stored, Unknown
-from bucketlog.errors import Unavailable
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
+from bucketlog.protocol.places import Closed
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.tasks import stop
@@ -23,6 +24,7 @@ from bucketlog.tasks import stop
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 4
 _PARTING_WAIT_S = 2.0
+_PROMPT_S = 2.0  # an erasure leaves a round twice this long
 
 
 class Unsecured(Unavailable):
@@ -34,7 +36,7 @@ class Spares:
         self._client = client
         self._store_id = store_id
         self._secured = b""  # the chain of the last round that was
-        self._spared_through = 0
+        self._spared_through = self._floor = 0
         self._unspared: Head | None = None
         self._upload: asyncio.Task[None] | None = None
 
@@ -47,7 +49,7 @@ class Spares:
             return
         looking = asyncio.create_task(self._get(names.ANCHOR))
         try:
-            await self._secure(head.frames[-1], _lineage_before(head), etag, is_own=True)
+            await self._secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, is_own=True)
             if isinstance(anchor := await looking, Unknown) and anchor.may_be_missing:
                 await self._require_not_emptied(head)
         finally:
@@ -56,7 +58,7 @@ class Spares:
     async def before_swap(self, head: Head, etag: str) -> None:
         """Whoever made its last round may have died before securing it."""
         if head.frames:
-            await self.secure(head.frames[-1], _lineage_before(head), etag)
+            await self.secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag)
 
     def is_needed_for(self, frame: Frame) -> bool:
         return self._client.bucket.may_swap_twice and frame.chain != self._secured
@@ -78,6 +80,8 @@ class Spares:
         retry = Retry(self._client.env)
         while (head := self._unspared) and retry.failures < _UPLOAD_TRIES:
             at, self._unspared = head.position, None
+            if head.index.floor != self._floor:  # the earlier ones are about to be collected
+                self._spared_through, self._floor = 0, head.index.floor
             after = max(self._spared_through, head.index.snapshots[-1].position.round)  # an erasure may be under way
             if frames := [frame for frame in head.unsealed() if frame.round > after]:
                 reply = await self._put(names.spare(at.lineage, at.round, at.chain), frames)
@@ -110,7 +114,7 @@ class Spares:
         except Unavailable as error:
             raise Unsecured(error.problem, advice=error.advice) from error
         if has_rival:
-            await self._condemn(frame, etag)
+            await self._condemn(frame, etag, is_own)
             raise Unavailable(
                 f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or put "
                 "back, so `head` may lack saved writes",
@@ -132,11 +136,19 @@ class Spares:
             return frames[0].previous == frame.previous and frames[0].chain != frame.chain
         return False
 
-    async def _condemn(self, frame: Frame, etag: str) -> None:
+    async def _condemn(self, frame: Frame, etag: str, is_own: bool) -> None:
         """Readers would take that `head` for the log, and a recovery would call the store healthy."""
         logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
         notice = f"bucketlog: round {frame.round} ({frame.chain.hex()}) had a rival. Run `bucketlog recover`.\n"
         with suppress(Unavailable):  # the next writer tries again
+            if not is_own:  # an older release may have reported that round
+                key = names.new_object("heads", frame.position(self._store_id), self._client.env.random)
+                found = await self._client.until_answered(
+                    Action.READ, "read head", lambda: self._client.get(names.HEAD)
+                )
+                if found.etag != etag:
+                    return
+                await self._client.create(key, found.body)
             await self._client.swap(names.HEAD, notice.encode(), etag)
 
     async def _require_not_emptied(self, head: Head) -> None:
@@ -153,19 +165,42 @@ class Spares:
             advice="To bring the store back, delete `head` too, and run `bucketlog recover`.",
         )
 
-    async def _get(self, key: str) -> Fetched | Unknown:
-        reply = await self._client.bucket.get(key, length=_START_BYTES, timeout_s=self._timeout_s())
+    async def _get(self, key: str, length: int = _START_BYTES) -> Fetched | Unknown:
+        reply = await self._client.bucket.get(key, length=length, timeout_s=self._timeout_s())
         return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
     async def _put(self, key: str, frames: list[Frame]) -> Stored | Unknown:
         body = encode_segment(key, self._store_id, frames)[1]
-        return await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=self._timeout_s())
+        reply = await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=self._timeout_s())
+        date = self._client.bucket.time() or self._client.time()  # that reply's, which shows even a hidden pause
+        if isinstance(reply, Stored) and date - frames[-1].time > _PROMPT_S:
+            await self._take_back_if_erased(key, frames[0].round)
+        return reply
+
+    async def _take_back_if_erased(self, key: str, first_round: int) -> None:
+        """A spare that comes late may put back what an erasure has deleted."""
+
+        async def read_history_round() -> int | Unknown:
+            reply = await self._get(names.HEAD, HEADER_ROOM)
+            try:
+                return reply if isinstance(reply, Unknown) else HeadBytes(reply.body).header.history_round
+            except (Corrupt, Closed):
+                return 0
+
+        with suppress(Unavailable):  # the next collection would
+            if await self._client.until_answered(Action.READ, "read head", read_history_round) >= first_round:
+                await self._client.delete([key])
 
     def _timeout_s(self) -> float:
         return max(HEAD_TIMEOUT_S, 3 * self._client.latency_s)
 
 
-def _lineage_before(head: Head) -> bytes:
+def spares_of_unsealed(head: Head) -> set[str]:
+    """Those that hold one round each, which no segment has yet."""
+    return {names.spare(_lineage_before(head, frame), frame.round, frame.previous) for frame in head.unsealed()}
+
+
+def _lineage_before(head: Head, frame: Frame) -> bytes:
     """A rewind's round has a new lineage, which a rival of it would not."""
-    fork = head.index.lineages[-1].fork
-    return fork.lineage if fork and fork.round == head.position.round - 1 else head.position.lineage
+    forks = (lineage.fork for lineage in head.index.lineages if lineage.id == frame.lineage)
+    return next((fork.lineage for fork in forks if fork and fork.round == frame.round - 1), frame.lineage)

@@ -62,8 +62,7 @@ class LeftOut:
         if not is_ours and tip.round + RECOVERY_GAP <= since.round:  # that recovery has dealt with what came before
             is_ours = not self._ancestry.is_dated_later(tip, held)
         elif is_ours is None:
-            is_ahead = 0 < tip.round - held.round < RECOVERY_GAP
-            is_ours = not (is_ahead or self._ancestry.is_later(tip, held))
+            is_ours = not (tip.round > held.round or self._ancestry.is_later(tip, held))
         is_noted = any(each.url == url and each.shared_round < tip.round <= each.tip.round for each in self._branches)
         if not (is_ours or is_noted):
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted

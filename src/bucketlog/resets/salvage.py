@@ -194,7 +194,8 @@ class Salvage:
         self.highest_commit = max(self.highest_commit, last.commit)
 
     async def _follow_spans(self) -> None:
-        for span in sorted(self._spans, key=lambda span: (span.first, -span.last, span.key)):
+        """Of two rival rounds, the one with a spare comes before one that only a `head` holds."""
+        for span in sorted(self._spans, key=lambda span: (span.first, -span.last, not span.key, span.key)):
             held = self._checkout.position
             if span.first <= held.round + 1 <= span.last:
                 async with self._unless_lost(span.last):

@@ -97,12 +97,17 @@ class Predecessors:
     async def reopened(self) -> list[str]:
         """The places that the store has left, and that take its writes again."""
         own, found = self._origin.bucket, []
-        for url in places_before(self._checkout.folder, own.url):
+        urls = list(places_before(self._checkout.folder, own.url))
+        for url in urls:
             if (url, own.endpoint) not in self._seen:
                 try:
                     async with aclosing(self._origin.at(url)) as client:
                         place = await look_at(client, self._origin)
-                    found += [url] * (place.is_live and place.found.store_id == self._checkout.store_id)
+                    is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
+                    found += [url] * (place.is_live and is_ours)
+                    # A checkout that followed several moves at once noted only the first place.
+                    if is_ours and forward and forward.endpoint is None and forward.url not in (*urls, own.url):
+                        urls.append(forward.url)
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found

@@ -18,7 +18,7 @@ from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
-from bucketlog.writer.order import blocked_loop
+from bucketlog.writer.order import interrupted_loop
 from bucketlog.writer.pending import Write
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
@@ -204,7 +204,7 @@ class Doubts:
 
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        ids = dict(self._own) | dict.fromkeys(self.under_way.sent_from(blocked_loop()))
+        ids = dict(self._own) | dict.fromkeys(self.under_way.sent_from(interrupted_loop()))
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
@@ -212,7 +212,8 @@ class Doubts:
         return [id for id in ids if len(id) == ID_BYTES]
 
     def remove(self, id: bytes) -> None:
-        self.under_way.take_over(self.add)  # or a note that nobody holds would bring it back
+        with suppress(DiskError):
+            self.under_way.take_over(self.add)  # or a note that nobody holds would bring it back
         self._own.pop(id, None)
         remove_flag(self._folder, id.hex())
 
@@ -256,18 +257,19 @@ class _UnderWay:
 
     def take_over(self, add: Callable[[bytes], bool]) -> None:
         """Hand over the ids of the processes that have died."""
-        try:
-            names = os.listdir(self._name)
-        except OSError:
-            return
-        for name in names:
-            if name != self._file_name and not name.startswith("."):
+        with disk_errors(self._folder), suppress(FileNotFoundError, NotADirectoryError):
+            for name in os.listdir(self._name):
+                if name != self._file_name and not name.startswith("."):
+                    with suppress(FileNotFoundError, IsADirectoryError):
+                        self._take_over_file(self._folder / name, add)
+
+    def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> None:
+        if try_lock(path, shared=True):
+            data = path.read_bytes()
+            ids = sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
+            if all([add(id) for id in ids]):  # noqa: C419
                 with suppress(OSError):
-                    if try_lock(path := self._folder / name, shared=True):
-                        data = path.read_bytes()
-                        ids = sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
-                        if all([add(id) for id in ids]):  # noqa: C419
-                            path.unlink()
+                    path.unlink()
 
     def close(self) -> None:
         if self._file and not self._slots:

@@ -1,0 +1,19 @@
+# spares-02: a late spare undoes an erasure
+
+State: fixed
+
+Found by: a tester of the fixes, a model.
+
+Showed: A write that had lost its link stored the spare of a round that had been erased meanwhile.
+
+Cause: It took the missing spare for a dead writer's, and never looked again. It came with the fix of loss-51.
+
+Fix: After storing a spare over 2 s late, a writer reads `head`'s header, and deletes the spare if the history has
+passed it.
+
+Cost: One GET for each late spare.
+
+Test: `test_a_spare_that_comes_after_an_erasure_is_taken_back`, in `tests/replica/test_spares.py`.
+
+Limit: If the writer is killed between the two, or never hears that its PUT landed, the spare stays until the next
+collection.
