@@ -186,8 +186,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-07](bug-job-07-old-place-cleared.md) | clearing the old place after a move gives a lease two holders | fixed |
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
 | [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
-| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
-| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
+| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | partly fixed |
+| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | partly fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | fixed |
 | [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
@@ -246,7 +246,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-14](bug-hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
 | [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | fixed |
-| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | fixed |
+| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | partly fixed |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
@@ -422,11 +422,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dates-02](bug-dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
 | [dates-03](bug-dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
 | [standin-01](bug-standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | open |
-| [standin-02](bug-standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | open |
-| [standin-03](bug-standin-03-mark-dropped-when-runner-wakes.md) | a retry starts beside a timed-out thread that had kept the GIL | open |
-| [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | open |
-| [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs for ever | open |
-| [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a call in a helper module makes a missing library fail the job | open |
+| [standin-02](bug-standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | fixed |
+| [standin-03](bug-standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | partly fixed |
+| [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
+| [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
+| [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
 | [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | open |
 | [dates-04](bug-dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
 | [dates-05](bug-dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
@@ -436,3 +436,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-01](bug-spares-01-gc-deletes-the-only-spares.md) | collection deletes the only spares | fixed |
 | [spares-02](bug-spares-02-late-spare-undoes-an-erasure.md) | a late spare undoes an erasure | fixed |
 | [spares-03](bug-spares-03-notice-destroys-a-saved-write.md) | the notice overwrites a write that 0.2.0 has reported | fixed |
+| [standin-07](bug-standin-07-exec-keeps-dead-job.md) | a stand-in keeps the job of a runner that has called `exec` | fixed |
+| [standin-08](bug-standin-08-a-process-for-each-work-call.md) | dismissed stand-ins pile up | fixed |
+| [standin-09](bug-standin-09-zombies-under-pid-1.md) | as process 1, each `db.work` call leaves a zombie | fixed |

@@ -13,8 +13,8 @@ Otherwise it takes the lock `code of job ID` before it ends the attempt, and kee
 (`jobs/stragglers.py`). Runners pass over a job whose lock is held, so `job retry` is accepted and waits. The same goes
 for a cancelled thread. The code's writes are refused from the timeout on.
 
-Cost: A thread that never returns holds up its job until its runner is stopped, or the lock is broken. A 0.2.0 runner
-ignores the lock.
+Cost: A thread that never returns holds up its job until its database is closed, or the lock is broken. A 0.2.0
+runner ignores the lock.
 
 Test: `test_code_that_cannot_be_stopped_is_joined_by_none_on_another_runner`, and
 `test_a_job_that_is_retried_by_hand_waits_for_its_code_that_runs_on` with the one after it, in

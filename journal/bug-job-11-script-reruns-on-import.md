@@ -1,6 +1,6 @@
 # job-11: a module that does its work on import runs again and again
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `field`, a model.
 
@@ -9,12 +9,15 @@ pending.
 
 Cause: Every failure to load counted as a runner that lacks the code, which uses no attempt.
 
-Fix: The job has started once its module is imported. An `ImportError` or `SyntaxError` leaves it to others only if the
-source of what ran shows no work (`jobs/failed_import.py`). In the modules that were being imported, that means no call
-but set-up such as `sys.path.insert`. In the workspace's modules that had loaded, calls that define a name are allowed
-too. Installed libraries are taken to do no work on import.
+Fix: The job has started once its module is imported. Only a `SyntaxError`, or an `ImportError` that passed through none
+of the module's functions, leaves it to others.
 
-Cost: A module that raises on import, lacks the function, or makes another call before its missing import now fails the
-job instead of leaving it to another runner.
+Still open: A module that does work at its top level and then fails at an `import` there is tried again, since that looks
+just like a missing library. Telling them apart by the source was tried and undone: it failed jobs for set-up such as
+`logger.setLevel` (standin-06). Counting the try as an attempt would end a job with `attempts = 1` on any runner that
+lacks its library.
 
-Test: `test_a_module_that_acts_on_import_has_had_its_start` and the two after it, in `tests/cli/test_cli_verdicts.py`.
+Cost: A module that raises on import, or lacks the function, now fails the job instead of leaving it to another runner.
+
+Test: `test_a_module_that_acts_on_import_has_had_its_start` and the one after it, in `tests/cli/test_cli_verdicts.py`. For
+the rest, `test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start`, in `tests/known_issues/`, expected to fail.

@@ -12,4 +12,4 @@ not.
 
 No fix has been made. Meanwhile: Define it as a `command` or `"module:name"`.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Test: `test_a_series_of_calls_that_keep_the_gil_costs_no_lease`, in `tests/known_issues/`, expected to fail.

@@ -1,13 +1,16 @@
 # standin-02: a retry starts beside its timed-out thread once `db.work` has returned
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
-Showed: Once `db.work` has returned, `job retry` can start a job beside its own thread that timed out.
+Showed: In a loop of `db.work(until_idle=True)`, `job retry` started a job while its first thread had 13 s left.
 
-Cause: `LiveAttempt.abandon` releases the lock on the job's code, though the process and the thread live on.
+Cause: The runner released the lock `code of job ID` as it ended, though the thread lived on.
 
-No fix has been made. Meanwhile: Define the job as a `command`.
+Fix: The runner's lock lasts until the thread ends or the database is closed.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: A thread that outlives its database is not waited for, nor is code that only the stand-in timed out once `db.work`
+has returned.
+
+Test: `test_a_retried_job_waits_for_code_that_outlives_its_call_of_work` in `tests/jobs/test_job_failures.py`.

@@ -1,13 +1,20 @@
-# standin-03: a retry starts beside a timed-out thread that had kept the GIL
+# standin-03: a job that keeps the GIL past its timeout starts beside itself
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
-Showed: If a thread times out while it keeps the GIL, and then works on, a retry can start beside it.
+Showed: The stand-in timed out a thread that kept the GIL. When that call returned, a retry started, though the thread
+worked on.
 
-Cause: The stand-in releases its lock on the job's code when the runner wakes, and the runner takes none of its own.
+Cause: On waking, the runner withdrew the timeout, and the stand-in took that for the code's end.
 
-No fix has been made. Meanwhile: Define the job as a `command`.
+Fix: The stand-in keeps its lock until the code ends. But it now times out only code that blocks the loop: under a kept
+GIL it failed innocent jobs (standin-04), since any thread may be the one that keeps it. Keeping such a job without end
+brought standin-05. So a job that keeps the GIL past its timeout is let go, and starts again as in 0.2.0.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: None against 0.2.0.
+
+Test: `test_a_retry_still_waits_once_the_blocked_runner_has_woken` in `tests/cli/test_cli_blocked_runners.py`. For the
+rest, `test_a_job_that_keeps_the_gil_past_its_timeout_is_not_started_beside_itself`, in `tests/known_issues/`, expected
+to fail.

@@ -1,14 +1,16 @@
 # standin-04: a job is timed out for a neighbour that kept the GIL
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
-Showed: While one callable keeps the GIL past the TTL, another of that runner can be failed for its `timeout`.
+Showed: While one callable kept the GIL past the TTL, another of that runner was failed for its `timeout`.
 
-Cause: The stand-in times out every overdue callable by the wall clock, and cannot tell the culprit. It came with the
+Cause: The stand-in timed out every overdue callable by the wall clock, and cannot tell the culprit. It came with the
 fix to job-10.
 
-No fix has been made. Meanwhile: Define jobs that keep the GIL as commands.
+Fix: It times out nothing while the GIL is kept, and acts only for a runner's sole callable.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: Parts of job-10 and hang-17 are open again.
+
+Test: `test_a_job_is_not_timed_out_for_a_neighbour_that_keeps_the_gil` in `tests/cli/test_cli_blocked_runners.py`.

@@ -1,13 +1,16 @@
-# standin-05: a runner that hangs with the GIL keeps its other jobs for ever
+# standin-05: a runner that hangs with the GIL keeps its other jobs
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
-Showed: If a callable hangs with the GIL, its runner's other jobs stay `running` and are never taken over.
+Showed: A callable hung with the GIL. Its runner's other job, a frozen command, stayed `running` beside an idle runner.
 
-Cause: The stand-in keeps all of the runner's heartbeats, without limit. It came with the fix to job-10.
+Cause: The stand-in kept every job of the runner, without limit. It came with the fix to job-10.
 
-No fix has been made. Meanwhile: Kill the runner.
+Fix: It keeps only a runner's sole callable, and only until that job's timeout.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: Part of job-10 is open again.
+
+Test: `test_the_other_jobs_of_a_runner_that_hangs_with_the_gil_are_taken_over` and
+`test_a_job_that_hangs_with_the_gil_is_kept_only_until_its_timeout` in `tests/cli/test_cli_blocked_runners.py`.

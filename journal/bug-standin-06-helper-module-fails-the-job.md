@@ -1,15 +1,15 @@
-# standin-06: a call in a helper module makes a missing library fail the job
+# standin-06: a helper module's set-up makes a missing library fail the job
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
-Showed: A runner that lacks a job's library fails the job, if a module imported earlier makes a call such as
-`logger.setLevel`.
+Showed: A runner that lacked a job's library failed the job, since a module imported earlier called `logger.setLevel`.
 
-Cause: `may_have_acted` takes nearly any call at a workspace module's top level for work. It came with the fix to
-job-11.
+Cause: A fix to job-11 guessed from the source whether a module had begun its work.
 
-No fix has been made. Meanwhile: Import libraries before the workspace's own modules.
+Fix: That fix is undone.
 
-Test: none. It was shown on real processes, and has not yet been staged in a test.
+Cost: Part of job-11 is open again.
+
+Test: `test_a_module_that_lacks_a_library_is_left_to_others` in `tests/cli/test_cli_verdicts.py`.

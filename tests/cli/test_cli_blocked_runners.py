@@ -1,7 +1,9 @@
-"""A callable that keeps the GIL or blocks its event loop costs no job its lease, and still times out."""
+"""A callable that keeps the GIL or blocks its event loop does not start twice, and harms no job beside it."""
 
 import os
 import signal
+import socket
+import subprocess
 import sys
 from pathlib import Path
 
@@ -9,11 +11,13 @@ import pytest
 from shell import PATIENCE_S, until
 from test_cli_runners import define, outcomes, script
 
+from bucketlog.jobs.stand_in import _WAITING
+
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a stand-in only on Linux")
 
 # Its job reads a named pipe, in one call.
 RUNNER = """
-import asyncio, ctypes, os, sys
+import asyncio, contextlib, ctypes, os, sys
 import bucketlog
 
 def block(library):
@@ -29,12 +33,62 @@ async def blocks_the_loop(job):
 def keeps_the_gil(job):
     return block(ctypes.PyDLL)
 
+async def blocks_the_loop_and_runs_on(job):
+    block(ctypes.CDLL)
+    while not os.path.exists("end"):
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(0.05)
+
+def forks_and_execs(job):
+    if os.fork() == 0:
+        block(ctypes.CDLL)
+        os._exit(0)
+    os.execvp("sleep", ["sleep", "600"])
+
 async def main():
     async with bucketlog.aio.open() as db:
         job = bucketlog.JobDefinition(function=globals()[sys.argv[1]], timeout=float(sys.argv[2]))
-        await db.work({"task": job}, ttl=6)
+        await db.work({"task": job, "ping": lambda job: None}, ttl=6, concurrency=2)
 
 asyncio.run(main())
+"""
+# Its job `small` is under way when `hog` keeps the GIL, for that many seconds.
+CROWDED_RUNNER = """
+import ctypes, os, sys, threading, time
+import bucketlog
+
+has_hogged = threading.Event()
+
+def hog(job):
+    while not os.path.exists("started"):
+        time.sleep(0.05)
+    open("hogging", "w").close()
+    ctypes.PyDLL(None).sleep(int(sys.argv[2]))
+    has_hogged.set()
+
+def small(job):
+    open("started", "w").close()
+    has_hogged.wait()
+
+code = {"function": small} if sys.argv[1] == "callable" else {"command": ["sh", "-c", "touch started; sleep 600"]}
+with bucketlog.open() as db:
+    db.work({"hog": hog, "small": bucketlog.JobDefinition(**code, timeout=int(sys.argv[3]))}, ttl=4, concurrency=2)
+"""
+# It adopts orphans, as a container's first process does.
+BRIEF_RUNNER = """
+import ctypes, os, time
+import bucketlog
+
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
+with bucketlog.open() as db:
+    db.jobs.submit("task")
+    db.work({"task": lambda job: None}, max_jobs=1)
+try:
+    while True:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        time.sleep(0.05)
+except ChildProcessError:
+    pass
 """
 
 
@@ -89,9 +143,8 @@ def test_a_job_that_keeps_the_gil_can_be_cancelled(cli, teammate):
     until(lambda: outcomes(teammate.jobs.show("one")) == ["lost"])
 
 
-@pytest.mark.parametrize("function", ["blocks_the_loop", "keeps_the_gil"])
-def test_a_job_that_blocks_its_runner_times_out_and_its_retry_waits_for_it(cli, teammate, function):
-    start_blocked(cli, teammate, function, timeout_s=1)
+def test_a_job_that_blocks_its_runner_times_out_and_its_retry_waits_for_it(cli, teammate):
+    start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
     teammate.jobs.retry("one")
     teammate.jobs.submit("other", "behind")
@@ -100,3 +153,61 @@ def test_a_job_that_blocks_its_runner_times_out_and_its_retry_waits_for_it(cli, 
     unblock(cli)
     until(lambda: len(starts(cli)) == 2)
     assert not teammate.get("total").exists
+
+
+def test_a_retry_still_waits_once_the_blocked_runner_has_woken(cli, teammate):
+    start_blocked(cli, teammate, "blocks_the_loop_and_runs_on", timeout_s=1)
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    teammate.jobs.retry("one")
+    unblock(cli)
+    teammate.jobs.submit("ping", "awake")
+    assert teammate.jobs.wait("awake", PATIENCE_S).state == "done"
+    assert teammate.jobs.wait("one", 8).state == "pending" and starts(cli) == ["blocking"]
+    (cli.folder / "end").touch()
+    until(lambda: len(starts(cli)) == 2)
+
+
+def test_a_job_that_hangs_with_the_gil_is_kept_only_until_its_timeout(cli, teammate):
+    start_blocked(cli, teammate, "keeps_the_gil", timeout_s=3)
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
+
+
+def start_crowded(cli, teammate, kind, hog_s, timeout_s):
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("hog", "small")])
+    cli.start(command=[sys.executable, "-c", CROWDED_RUNNER, kind, str(hog_s), str(timeout_s)])
+    until((cli.folder / "hogging").exists)
+
+
+def test_a_job_is_not_timed_out_for_a_neighbour_that_keeps_the_gil(cli, teammate):
+    start_crowded(cli, teammate, "callable", hog_s=22, timeout_s=12)
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["done"]
+
+
+@pytest.mark.parametrize("kind", ["callable", "command"])
+def test_the_other_jobs_of_a_runner_that_hangs_with_the_gil_are_taken_over(cli, teammate, kind):
+    start_crowded(cli, teammate, kind, hog_s=600, timeout_s=600)
+    define(cli, small=script("true"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["lost", "done"]
+
+
+def test_a_runner_that_calls_exec_loses_its_job_though_its_fork_lives(cli, teammate):
+    start_blocked(cli, teammate, "forks_and_execs")
+    try:
+        assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
+    finally:
+        unblock(cli)
+
+
+def test_a_runner_that_adopts_its_stand_in_leaves_no_zombie(cli, teammate):
+    assert cli.start(command=[sys.executable, "-c", BRIEF_RUNNER]).wait(PATIENCE_S) == 0
+
+
+def test_a_stand_in_that_is_dismissed_at_once_loads_nothing():
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with ours, theirs:
+        ours.send(b"tick")
+        first_stage = [sys.executable, "-ISc", _WAITING, "/bin/sh", "-c", "exit 7"]
+        assert subprocess.run(first_stage, stdin=theirs).returncode == 7
+        ours.shutdown(socket.SHUT_RDWR)
+        assert subprocess.run(first_stage, stdin=theirs).returncode == 0

@@ -140,25 +140,9 @@ def test_ctrl_c_keeps_the_result_of_a_job_whose_output_is_still_being_read(cli, 
     assert outcomes(teammate.jobs.show("one")) == ["done"]
 
 
-@pytest.mark.parametrize(
-    "ending",
-    ["raise SystemExit", "raise ValueError", "def late(): import nowhere\nlate()", "", "import nowhere", "import bad"],
-)
+@pytest.mark.parametrize("ending", ["raise SystemExit", "raise ValueError", "def late(): import nowhere\nlate()", ""])
 def test_a_module_that_acts_on_import_has_had_its_start(cli, teammate, ending):
-    (cli.folder / "bad.py").write_text("bad syntax")
     (cli.folder / "mailer.py").write_text(f"open('sent', 'a').write('mail')\n{ending}\n")
-    define(cli, task={"function": "mailer:main"})
-    teammate.jobs.submit("task", "one")
-    work_until_idle(cli)
-    assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
-
-
-@pytest.mark.parametrize(
-    "sibling", ["open('sent', 'a').write('mail')", "n = open('sent', 'a').write('mail')\nimport no"]
-)
-def test_a_module_that_imports_a_script_has_had_its_start(cli, teammate, sibling):
-    (cli.folder / "sibling.py").write_text(sibling.format("open('sent', 'a').write('mail')"))
-    (cli.folder / "mailer.py").write_text("import sibling, nowhere")
     define(cli, task={"function": "mailer:main"})
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
@@ -172,10 +156,12 @@ def test_a_module_that_imports_a_script_has_had_its_start(cli, teammate, sibling
         "import pathlib, sys\nsys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))",
         "import logging\nlog = logging.getLogger(__name__)\ndef helper(): input()",
         "import settings",
+        "import log",
         "try:\n    import nowhere\nexcept ImportError as error:\n    raise ImportError(f'install {error.name}')",
     ],
 )
 def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate, start):
+    (cli.folder / "log.py").write_text("import logging\nlogger = logging.getLogger()\nlogger.setLevel(logging.INFO)")
     (cli.folder / "settings.py").write_text("LIMITS = dict(a=1).copy()\nif __name__ == '__main__':\n    input()")
     (cli.folder / "mailer.py").write_text(f"{start}\nimport nowhere\ninput()\ndef main(job): pass\n")
     define(cli, task={"function": "mailer:main", "attempts": 1})

@@ -308,17 +308,31 @@ async def test_a_job_that_is_retried_by_hand_waits_for_its_code_that_runs_on(wor
     assert await db.leases() == []
 
 
-@pytest.mark.parametrize("ending", ["crash", "drain", "break"])
+@pytest.mark.parametrize("ending", ["crash", "close", "break"])
 @virtual
 async def test_a_retried_job_waits_no_longer_once_that_code_is_given_up(world, ending):
     db, holder, spans = await retry_beside_a_straggler(world)
     [mark] = await db.leases()
     if ending == "break":
         await db.break_lease(mark.name)
+    elif ending == "crash":
+        holder.crash()
     else:
-        holder.crash() if ending == "crash" else holder.control.drain()
-    await until(lambda: len(spans) == 2, 5 if ending == "drain" else 20)
+        holder.control.drain()
+        await holder.working
+        await holder.run(holder.db.close())
+    await until(lambda: len(spans) == 2, 5 if ending == "close" else 20)
     await asyncio.sleep(200)
+
+
+@virtual
+async def test_a_retried_job_waits_for_code_that_outlives_its_call_of_work(world):
+    db, holder, spans = await retry_beside_a_straggler(world)
+    holder.control.drain()
+    await asyncio.wait_for(holder.working, 5)
+    assert (await db.jobs.wait("x", 300)).state == "done"
+    assert spans[0][1] <= spans[1][0] < spans[0][1] + 10
+    assert await db.leases() == []
 
 
 @pytest.mark.parametrize("later_s", [0, 100])

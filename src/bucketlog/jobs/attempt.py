@@ -10,8 +10,8 @@ import enum
 import itertools
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from contextlib import suppress
 from functools import cached_property
 from typing import Any, Final, NamedTuple, TypeVar
 
@@ -33,7 +33,7 @@ from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, Wor
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.result_file import split_result
-from bucketlog.jobs.stand_in import NoTimeout, Timeout
+from bucketlog.jobs.stand_in import Call
 from bucketlog.jobs.states import Move
 from bucketlog.jobs.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.jobs.transcript import Transcript
@@ -166,14 +166,17 @@ class LiveAttempt:
                     self._interrupt("cancelled")
                 self._seen_version = record[1]
 
-    async def abandon(self) -> None:
-        """A thread that is still running stays fenced, and is not waited for."""
-        if self._ending.straggler:
-            self._ending.straggler.cancel()
-        await stop(self._marking)
+    def abandon(self) -> None:
+        """A thread that is still running stays fenced, and is not waited for. Its mark outlasts the runner."""
+        if straggler := self._ending.straggler:
+            if self._marking:
+                self._marking.add_done_callback(lambda _: straggler.cancel())
+            else:
+                straggler.cancel()
 
     def _end(self, _: object = None) -> None:
         self.phase = Phase.ENDED
+        self._runner.executor.stand_in.note_end(self.id)
         self._checkout.changed.notify()
 
     def _interrupt(self, outcome: Outcome) -> None:
@@ -246,8 +249,6 @@ class LiveAttempt:
         uploads = []
         if self._definition.share_output:
             uploads.append(asyncio.create_task(self._transcript.keep_uploading(generation)))
-        if callable(self._definition.function):
-            runner.executor.stand_in.start()
         running = start_lazily(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
@@ -292,8 +293,8 @@ class LiveAttempt:
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, env.now()
-            with self._timed_by_stand_in(left_s):
-                await _race(lease.lost(), running, timeout_s=left_s)
+            self._tell_stand_in(left_s)
+            await _race(lease.lost(), running, timeout_s=left_s)
             left_s -= min(env.now(), lease.deadline.at) - began_at
             if running.done():
                 return
@@ -311,18 +312,11 @@ class LiveAttempt:
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
-    @contextmanager
-    def _timed_by_stand_in(self, left_s: float) -> Iterator[None]:
-        """A callable can block the loop that its timeout runs on."""
-        job, stand_in = self._definition, self._runner.executor.stand_in
-        generation = self._custody.claim.first_generation
-        if is_timed := callable(job.function) and left_s < math.inf:
-            stand_in.send(Timeout(self.id, generation, time.monotonic() + left_s, job.timeout or 0, job.retries))
-        try:
-            yield
-        finally:
-            if is_timed:
-                stand_in.send(NoTimeout(self.id))
+    def _tell_stand_in(self, left_s: float) -> None:
+        job, generation = self._definition, self._custody.claim.first_generation
+        if callable(job.function) and not self._stop.is_set():
+            due_at = time.monotonic() + left_s if job.timeout else None
+            self._runner.executor.stand_in.note(Call(self.id, generation, due_at, job.timeout or 0, job.retries))
 
     async def _outlast_straggler(self) -> None:
         """Keep the job while code that could not be stopped runs on, until a mark will do instead."""

@@ -21,7 +21,7 @@ from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
 from bucketlog.jobs.relay import Echo, Relay
 from bucketlog.jobs.result_file import ResultFile, split_result
-from bucketlog.jobs.stand_in import NoTimeout, StandIn
+from bucketlog.jobs.stand_in import StandIn
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.blocks import Block
@@ -189,7 +189,7 @@ class Executor:
             except (Exception, SystemExit) as error:
                 ending.note_raised(error)
             finally:
-                self.stand_in.send(NoTimeout(job.id))  # another job may block the loop before this one's end is seen
+                self.stand_in.note_end(job.id)  # another job may block the loop before this one's end is seen
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -222,7 +222,7 @@ class Executor:
             return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
         finally:
             if self._async_in_threads or not inspect.isawaitable(result):
-                self.stand_in.send(NoTimeout(job.id))
+                self.stand_in.note_end(job.id)
 
     async def _spawn(
         self,

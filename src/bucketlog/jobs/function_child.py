@@ -5,10 +5,10 @@ import inspect
 import os
 import pkgutil
 import sys
+import traceback
 from pathlib import Path
 from typing import Any
 
-from bucketlog.jobs.failed_import import may_have_acted
 from bucketlog.jobs.model import RunningJob
 from bucketlog.protocol.json_text import decode_value, encode_input
 
@@ -36,13 +36,13 @@ def main() -> None:
 def _load(reference: str, unstarted: Path) -> Any:
     """While that file exists, the runner knows that the job has not started. A script does its work on import."""
     unstarted.unlink()
-    workspace, loaded_before = Path.cwd(), set(sys.modules)
     try:
         return pkgutil.resolve_name(reference)
     except SystemExit:
         sys.exit(f"The module of {reference} exited as it was imported. Put that under `if __name__ == '__main__':`.")
     except (ImportError, SyntaxError) as error:
-        if not may_have_acted(reference.partition(":")[0], error, workspace, sys.modules.keys() - loaded_before):
+        module, frames = reference.partition(":")[0], traceback.walk_tb(error.__traceback__)
+        if all(frame.f_code.co_name == "<module>" for frame, _ in frames if frame.f_globals.get("__name__") == module):
             unstarted.touch()
         raise
 

@@ -180,7 +180,8 @@ class Runner:
         finally:
             self._control.listeners.remove(wake)
             await stop(*self._tasks.values())
-            await asyncio.gather(*(attempt.abandon() for attempt in self._attempts))
+            for attempt in self._attempts:
+                attempt.abandon()
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
 

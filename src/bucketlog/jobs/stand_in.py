@@ -1,6 +1,6 @@
 """A runner's side of its stand-in: a process that acts for it while a callable keeps its GIL or blocks its event loop.
 
-The runner only sends it signs of life, and its callables' timeouts. `standing_in.py` is the other side.
+The runner only sends it signs of life, which say what it is calling. `standing_in.py` is the other side.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import socket
 import sys
 import threading
 import time
+import weakref
 from contextlib import suppress
 from typing import Final
 
@@ -20,6 +21,13 @@ from bucketlog.checkout import Checkout
 
 TICK_S: Final = 0.25
 _DETACHING: Final = 'exec 3<&0; "$@" <&3 3<&- &'  # a job may wait for all of its process's children
+# Most `work` calls that end at once should not pay for loading bucketlog a second time.
+_WAITING: Final = """
+import os, select, sys
+hang_up = select.poll()
+hang_up.register(0, select.POLLRDHUP)
+hang_up.poll(500) or os.execv(sys.argv[1], sys.argv[1:])
+"""
 
 
 class Principal(Struct, frozen=True):
@@ -32,28 +40,23 @@ class Principal(Struct, frozen=True):
     started_at: int  # of that process, whose id may be used again
 
 
-class Tick(Struct, frozen=True, tag=True):
-    at: float  # by the machine's monotonic clock, as all times here are
-    is_from_loop: bool
+class Call(Struct, frozen=True):
+    """A job's callable that has not yet returned."""
 
-
-class Timeout(Struct, frozen=True, tag=True):
     id: str
     generation: int
-    at: float
-    seconds: float
+    due_at: float | None  # by the machine's monotonic clock, as all times here are
+    timeout_s: float
     retries: int
 
 
-class NoTimeout(Struct, frozen=True, tag=True):
-    id: str
+class Tick(Struct, frozen=True):
+    """Each says all that the stand-in needs, so any may be dropped."""
 
-
-class Dismissal(Struct, frozen=True, tag=True):
-    """A fork of the runner may keep the socket open."""
-
-
-Message = Tick | Timeout | NoTimeout | Dismissal
+    at: float
+    is_from_loop: bool
+    oldest: Call | None
+    is_alone: bool  # no other callable is running
 
 
 class StandIn:
@@ -62,32 +65,50 @@ class StandIn:
     def __init__(self, checkout: Checkout, runner: str, ttl_s: float) -> None:
         self._checkout, self._runner, self._ttl_s = checkout, runner, ttl_s
         self._socket: socket.socket | None = None
-        self._using_socket = threading.RLock()
+        self._calls: dict[str, Call] = {}
+        self._lock = threading.RLock()
         is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
         self._is_possible = sys.platform == "linux" and is_python and isinstance(checkout.bucket, S3Bucket)
 
-    def start(self) -> None:
-        """Before each callable, since one may keep the GIL from its first line."""
+    def note(self, call: Call) -> None:
+        """Before the callable starts, since it may keep the GIL from its first line, and whenever it goes on."""
+        with self._lock:
+            self._calls[call.id] = call
         if self._is_possible and self._socket is None:
             with suppress(OSError, RuntimeError):  # no process or thread is to be had just now
                 self._start()
+        self._tick()
 
-    def send(self, message: Message) -> None:
-        """Never blocks. Safe from any thread."""
-        with self._using_socket, suppress(OSError):  # it is behind
-            try:
-                if self._socket:
-                    self._socket.send(msgspec.json.encode(message), socket.MSG_NOSIGNAL)
-            except ConnectionError:
-                self._close_socket()
+    def note_end(self, id: str) -> None:
+        """Safe from any thread."""
+        with self._lock:
+            if self._calls.pop(id, None):
+                self._tick()
 
     def close(self) -> None:
         self._is_possible = False
-        self.send(Dismissal())
+        with self._lock, suppress(OSError):
+            if self._socket:
+                self._socket.shutdown(socket.SHUT_RDWR)  # a fork by a C library may keep it open
         self._close_socket()
 
+    def disown(self) -> None:
+        """In a fork. With the socket open there, a runner that had called `exec` would seem to be keeping its GIL."""
+        self._lock, self._is_possible = threading.RLock(), False
+        self._close_socket()
+
+    def _tick(self, is_from_loop: bool = False) -> None:
+        """Never blocks."""
+        with self._lock, suppress(OSError):  # it is behind
+            tick = Tick(time.monotonic(), is_from_loop, next(iter(self._calls.values()), None), len(self._calls) == 1)
+            try:
+                if self._socket:
+                    self._socket.send(msgspec.json.encode(tick), socket.MSG_NOSIGNAL)
+            except ConnectionError:
+                self._close_socket()
+
     def _close_socket(self) -> None:
-        with self._using_socket:
+        with self._lock:
             if self._socket:
                 self._socket.close()
             self._socket = None
@@ -106,12 +127,13 @@ class StandIn:
             ours.setblocking(False)  # whatever `socket.setdefaulttimeout` says
             files = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
             silence = [(os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_WRONLY, 0) for number in (1, 2)]
-            argv = ["/bin/sh", "-c", _DETACHING, "sh", *python]
+            argv = ["/bin/sh", "-c", _DETACHING, "sh", sys.executable, "-ISc", _WAITING, *python]
             shell = os.posix_spawn(argv[0], argv, os.environ, file_actions=[*files, *silence], setsid=True)
+            self._socket = ours
+            _started.add(self)
             with suppress(ChildProcessError):
                 os.waitpid(shell, 0)
-            self._socket = ours
-            self._checkout.env.start_thread("bucketlog stand-in", lambda: self._tick_in_thread(ours))
+            self._checkout.env.start_thread("bucketlog stand-in", lambda: self._tick_in_thread(ours, shell))
         except BaseException:
             self._socket = None
             ours.close()
@@ -122,10 +144,23 @@ class StandIn:
 
     def _tick_on_loop(self, ours: socket.socket) -> None:
         if self._socket is ours:
-            self.send(Tick(time.monotonic(), is_from_loop=True))
+            self._tick(is_from_loop=True)
             asyncio.get_running_loop().call_later(TICK_S, self._tick_on_loop, ours)
 
-    def _tick_in_thread(self, ours: socket.socket) -> None:
+    def _tick_in_thread(self, ours: socket.socket, group: int) -> None:
         while self._socket is ours:
-            self.send(Tick(time.monotonic(), is_from_loop=False))
+            self._tick()
             time.sleep(TICK_S)
+        with suppress(ChildProcessError):  # it is a child only of a runner that adopts orphans, as process 1 does
+            os.waitpid(-group, 0)
+
+
+_started: Final = weakref.WeakSet[StandIn]()
+
+
+def _disown_all() -> None:
+    for stand_in in _started:
+        stand_in.disown()
+
+
+os.register_at_fork(after_in_child=_disown_all)

@@ -1,11 +1,13 @@
 """What a runner's stand-in does. Safety rests on none of it.
 
-While no thread of the runner can run, it changes the heartbeats of the runner's jobs, so that nobody takes them over.
-That moves no deadline: the leases still lapse, and the runner takes new ones when it is back, as after an outage.
-While the runner's loop is blocked, it ends the jobs that run past their timeouts.
+It acts only for a runner's sole callable, since among several it cannot tell the one that blocks from its victims.
+While no thread of the runner can run, it changes that job's heartbeat until its timeout, so that nobody takes it over.
+That moves no deadline: the lease still lapses, and the runner takes a new one when it is back, as after an outage.
+While only the runner's loop is blocked, the lease is being renewed, so it ends the job if that runs past its timeout.
 """
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -18,7 +20,7 @@ from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Error
 from bucketlog.jobs import ledger
-from bucketlog.jobs.stand_in import TICK_S, Dismissal, Message, NoTimeout, Principal, Tick, Timeout
+from bucketlog.jobs.stand_in import TICK_S, Call, Principal, Tick
 from bucketlog.jobs.states import Move
 from bucketlog.jobs.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.leases.grants import JOB_LEASES, Grant, closing, job_lease, open_grants, read_grant
@@ -30,7 +32,7 @@ from bucketlog.tasks import stop
 _LONGEST_MESSAGE_BYTES: Final = 4096
 _SHORTEST_SILENCE_S: Final = 3 * TICK_S
 _OWN_PAUSE_S: Final = 2.0  # after which it was probably paused along with the runner
-_KEEPING: Final = "keeping"
+_KEEPING, _TIMING_OUT = "keeping", "timing out"
 _FOREIGN_COUNTERS: Final = 1 << 63  # the holder's own start at 1
 
 
@@ -40,8 +42,8 @@ class StandingIn:
         self._open_checkout = open_checkout
         self._checkout: Checkout | None = None
         self._opening = asyncio.Lock()
-        self._heard_at = self._loop_heard_at = self._paused_at = -1.0
-        self._timeouts: dict[str, Timeout] = {}
+        self._last = Tick(time.monotonic(), is_from_loop=False, oldest=None, is_alone=False)
+        self._loop_heard_at = self._paused_at = -1.0
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._is_dismissed = False
 
@@ -68,28 +70,30 @@ class StandingIn:
     def _hear(self, runner: socket.socket) -> None:
         with suppress(BlockingIOError):
             while not self._is_dismissed:
-                data = runner.recv(_LONGEST_MESSAGE_BYTES)
-                match message := msgspec.json.decode(data, type=Message) if data else Dismissal():
-                    case Tick(at, is_from_loop):
-                        self._heard_at = at
-                        self._loop_heard_at = at if is_from_loop else self._loop_heard_at
-                    case Timeout():
-                        self._timeouts[message.id] = message
-                    case NoTimeout(id):
-                        self._timeouts.pop(id, None)
-                    case _:
-                        self._is_dismissed = True
-                        asyncio.get_running_loop().remove_reader(runner)
+                if data := runner.recv(_LONGEST_MESSAGE_BYTES):
+                    self._last = tick = msgspec.json.decode(data, type=Tick)
+                    self._loop_heard_at = tick.at if tick.is_from_loop else self._loop_heard_at
+                else:
+                    self._is_dismissed = True
+                    asyncio.get_running_loop().remove_reader(runner)
 
     def _step(self, now: float) -> None:
-        ttl_s = self._principal.ttl_s
+        ttl_s, call = self._principal.ttl_s, self._last.oldest
         self._tasks = {purpose: task for purpose, task in self._tasks.items() if not task.done()}
-        if now - self._heard_at > max(_SHORTEST_SILENCE_S, ttl_s / 6):
-            self._start(_KEEPING, self._keep_jobs)
-        if now - max(self._loop_heard_at, self._paused_at) > ttl_s:
-            for timeout in self._timeouts.values():
-                if now - timeout.at > ttl_s:
-                    self._start(timeout, self._time_out, timeout)
+        if not (call and self._last.is_alone):
+            return
+        overdue_s = -math.inf if call.due_at is None else now - call.due_at
+        if now - self._last.at > max(_SHORTEST_SILENCE_S, ttl_s / 6):
+            self._paused_at = now  # its lease lapses, so this time does not count towards a timeout
+            if overdue_s < 0:
+                self._start(_KEEPING, self._keep_job, call)
+        elif min(overdue_s, now - self._loop_heard_at, now - self._paused_at) > ttl_s:
+            self._start(_TIMING_OUT, self._time_out, call)
+
+    def _is_calling(self, call: Call) -> bool:
+        """A call that was once alone is the oldest until it ends."""
+        oldest = self._last.oldest
+        return oldest is not None and (oldest.id, oldest.generation) == (call.id, call.generation)
 
     def _start(self, purpose: object, work: Callable[..., Coroutine[Any, Any, None]], *arguments: object) -> None:
         async def run() -> None:
@@ -102,16 +106,20 @@ class StandingIn:
         if purpose not in self._tasks:
             self._tasks[purpose] = asyncio.create_task(run())
 
-    async def _keep_jobs(self, checkout: Checkout) -> None:
-        author = checkout.env.author()
+    async def _keep_job(self, checkout: Checkout, call: Call) -> None:
+        """With the locks that it holds."""
+        process = checkout.env.author(), self._principal.pid
 
-        def is_kept(view: LocalView, grant: Grant) -> bool:
-            if not grant.name.startswith(JOB_LEASES):
-                return grant.may_be_regained and (grant.holder, grant.pid) == (author, self._principal.pid)
-            entry = grant.pid == self._principal.pid and ledger.load(view, grant.name.removeprefix(JOB_LEASES))
-            return bool(entry and self._is_running(entry))
+        def is_kept(grant: Grant) -> bool:
+            if grant.name.startswith(JOB_LEASES):
+                return grant.name == job_lease(call.id)
+            return grant.may_be_regained and (grant.holder, grant.pid) == process
 
-        kept = await checkout.read(lambda view: [it for it in open_grants(view) if is_kept(view, it)], 0)
+        def grants(view: LocalView) -> list[Grant]:
+            entry = ledger.load(view, call.id)
+            return list(filter(is_kept, open_grants(view))) if entry and self._is_running(entry) else []
+
+        kept = await checkout.read(grants, 0)
         await asyncio.gather(*(self._change_heartbeat(checkout, grant) for grant in kept))
 
     def _is_running(self, entry: ledger.JobEntry) -> bool:
@@ -120,9 +128,9 @@ class StandingIn:
         return is_ours and entry.is_held and entry.stored.state == "pending"
 
     async def _change_heartbeat(self, checkout: Checkout, grant: Grant) -> None:
-        heartbeat, heard_at = Heartbeat(checkout, grant), self._heard_at
+        heartbeat, heard_at = Heartbeat(checkout, grant), self._last.at
         timeout_s, left_s = max(1.0, grant.ttl_s / 10), checkout.env.wait(grant.ttl_s)
-        while left_s() and self._heard_at == heard_at:
+        while left_s() and self._last.at == heard_at:
             match await heartbeat.read(timeout_s):
                 case Renewed(etag):
                     pass
@@ -135,32 +143,32 @@ class StandingIn:
                 return
             await asyncio.sleep(TICK_S)
 
-    async def _time_out(self, checkout: Checkout, timeout: Timeout) -> None:
+    async def _time_out(self, checkout: Checkout, call: Call) -> None:
         """As the runner would for a thread, which it cannot stop either."""
-        id, clock = timeout.id, checkout.client.clock
+        id, clock = call.id, checkout.client.clock
 
         def ending(view: LocalView) -> Request | None:
             entry, grant = ledger.load(view, id), read_grant(view, job_lease(id))
-            if not (entry and entry.claim and grant and entry.is_held) or self._timeouts.get(id) != timeout:
+            if not (entry and entry.claim and grant and entry.is_held) or self._last.oldest != call:
                 return None
             claim = entry.claim
-            if claim.first_generation != timeout.generation or may_be_overlapped(view, id, timeout.retries):
+            if claim.first_generation != call.generation or may_be_overlapped(view, id, call.retries):
                 return None
             if entry.stored.state == "cancelled":
                 attempt, move = claim.attempt("cancelled", clock.present()), Move.HAND_BACK
             else:
-                error = f"It ran past its timeout of {timeout.seconds:g} s, and its runner is blocked."
+                error = f"It ran past its timeout of {call.timeout_s:g} s, and its runner is blocked."
                 attempt, move = claim.attempt("timeout", clock.present(), error=error), Move.FAIL
             stored = entry.stored.with_attempt(attempt).moved(move, clock.latest(), claim.keep_days, is_claimed=True)
             return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
 
         async def end_and_outlast() -> None:
-            while self._timeouts.get(id) == timeout:
+            while self._is_calling(call):
                 with suppress(Error):
                     await checkout.update(ending)
                     break
                 await asyncio.sleep(TICK_S)
-            while self._timeouts.get(id) == timeout:  # until its code has ended, or its runner has stopped it
+            while self._is_calling(call):
                 await asyncio.sleep(TICK_S)
 
         if await checkout.read(ending, 0) and await (mark := StragglerMark(checkout, id, self._principal.ttl_s)).take():
