@@ -439,3 +439,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-07](bug-standin-07-exec-keeps-dead-job.md) | a stand-in keeps the job of a runner that has called `exec` | fixed |
 | [standin-08](bug-standin-08-a-process-for-each-work-call.md) | dismissed stand-ins pile up | fixed |
 | [standin-09](bug-standin-09-zombies-under-pid-1.md) | as process 1, each `db.work` call leaves a zombie | fixed |
+| [dates-07](bug-dates-07-ctrl-c-under-run-until-complete.md) | a write that Ctrl-C left on a stopped loop lands on the next | fixed |
+| [dates-08](bug-dates-08-fast-runner-delays-its-retries.md) | a runner whose date is fast starts its retries late | fixed |
+| [rescue-06](bug-rescue-06-move-from-a-lagging-checkout.md) | a move cannot be finished from a checkout that lacks its own last write | fixed |
+| [spares-04](bug-spares-04-outcome-says-saved-without-a-spare.md) | `outcome` calls a round saved that has no spare | fixed |
+| [spares-05](bug-spares-05-slow-uplink-never-stores-its-spare.md) | on a slow uplink a spare never gets through | fixed |
+| [spares-06](bug-spares-06-stopped-store-says-nothing.md) | a stopped store does not tell others what to do | fixed |
+| [standin-10](bug-standin-10-slow-replies-starve-a-holder.md) | a holder whose replies are slow never catches up | fixed |

@@ -11,8 +11,8 @@ Cause: `bucket/timekeeping.py` accepted a date that was steady for 30 s, even ag
 `jobs/attempt.py` dated a retry or a result's delay by the bucket alone.
 
 Fix: A new runner that disagrees with the bucket reads the log's times. If they end nearer to its own date, it warns,
-and starts work by its own date for half of the difference, up to an hour. Until the date is proven it counts delays
-from the later of the two, since one that is dated too late is put right.
+and starts work by its own date for half of the difference, up to an hour. While the date is in doubt it counts delays
+from the later of the two: see dates-03 and dates-08.
 
 Cost: A runner whose own date is behind, by about as long as the store has been silent, starts slots and delays late for
 that long.

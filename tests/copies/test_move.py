@@ -5,6 +5,7 @@ import json
 from random import Random
 
 import pytest
+from checkout.test_own_writes import put_as_the_disk_fills
 from places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
 from test_backup import history, killed_at, varied
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records, until
@@ -304,3 +305,19 @@ async def test_a_finished_move_leaves_no_commit_in_the_forwarding_address(endpoi
         new.objects.clear()
         await recover_to(stale, NEW, endpoint=endpoint)
         assert "token" in await records((await start_at(world, "c", NEW, endpoint)).db)
+
+
+@virtual
+async def test_a_move_is_finished_from_a_checkout_that_lacks_its_own_last_write():
+    with World(tuning=ON_REQUEST) as world:
+        a, mover = await world.start("a", follow=False), await world.start("mover", follow=False)
+        await mover.db.put("k", 1)
+        await put_as_the_disk_fills(world, a)
+        a.crash()
+        mover.spawn(mover.db.move(NEW))
+        while open_places(world):
+            await asyncio.sleep(0.001)
+        mover.crash()
+        a = await world.start("a", follow=False)
+        await a.run(a.db.move(NEW))
+        assert (await joined_records(world))["k"][0] == "new"

@@ -448,3 +448,17 @@ async def test_a_delay_that_is_submitted_while_the_buckets_date_is_behind_the_lo
     await (await user.open(follow=False)).jobs.submit("job", delay=540)
     await until(lambda: starts, 600)
     assert starts[0][2] - began_at >= 540
+
+
+@virtual
+async def test_a_runner_whose_date_is_fast_adds_nothing_to_a_backoff_once_the_buckets_has_settled(world, starts):
+    async def fails_once(job):
+        await starts.run(job)
+        assert job.attempt > 1
+
+    world.machine("a").clock.wall_error_s = 50
+    runner = await start_runner(world, "a", {"job": JobDefinition(function=fails_once, retries=1, backoff=5)})
+    await asyncio.sleep(60)
+    await runner.db.jobs.submit("job")
+    await until(lambda: len(starts) == 2, 100)
+    assert 5 <= starts[1][2] - starts[0][2] < 10

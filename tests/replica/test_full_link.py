@@ -107,3 +107,15 @@ async def test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_leas
         await writer.run(write(writer.db, 3 * 18_000, 150))
         assert checkout_of(far.db).position.time < position(world).time - 2 * lease.ttl_s
         assert not lease.is_lost
+
+
+@virtual
+async def test_a_holder_whose_replies_are_only_slow_keeps_up_with_large_writes():
+    with World(tuning=Tuning(upkeep_check_s=1e6)) as world:
+        world.bucket.distances_s["far"] = 1.2
+        writer, far = await world.start("writer"), await world.start("far")
+        await take(far)
+        for _ in range(240):
+            await writer.run(writer.db.put("k", checkout_of(writer.db).env.random.randbytes(50_000).hex()))
+            await asyncio.sleep(0.4)
+        assert checkout_of(far.db).position.time > position(world).time - 30

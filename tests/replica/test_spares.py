@@ -2,11 +2,13 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
 
 import pytest
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
 from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
+from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
 from bucketlog_lab.simulation import virtual
@@ -111,8 +113,10 @@ async def test_a_stale_swap_does_not_bring_back_a_deleted_head(world, first):
     swapping.release()
     with pytest.raises(OutcomeUnknown, match="bucketlog recover"):
         await stale
-    with pytest.raises(Unavailable):
+    with pytest.raises(Unavailable, match="needs `bucketlog recover`"):
         await joined_records(world)
+    with pytest.raises(Unavailable, match="needs `bucketlog recover`"):
+        await a.run(a.db.sync())
     await recover(b)
     assert await joined_records(world) == saved
 
@@ -258,3 +262,30 @@ async def test_a_round_that_an_older_release_reported_is_not_lost_unasked_with_i
         await c.run(c.db.put("k", 1))
     with pytest.raises(Diverged):
         await recover(a)
+
+
+@virtual
+async def test_an_outcome_is_not_called_saved_before_its_round_has_a_spare(world):
+    a, b = await start(world, "ab")
+    world.bucket.inject("internal", "PUT", "lineages/")
+    with pytest.raises(OutcomeUnknown) as unknown:
+        await a.run(a.db.put("k", 1))
+    a.crash()
+    world.bucket.heal()
+    assert (await b.run(b.db.outcome(unknown.value.id))).saved
+    assert spares_in(world.bucket)
+
+
+@virtual
+async def test_a_spare_that_takes_longer_than_a_small_request_gets_through(world):
+    a = await world.start("a", follow=False)
+    put = a.bucket.put
+
+    async def slowly(key, body, *, timeout_s, **options):
+        takes_s = len(body) / 4000 * key.startswith("lineages/")
+        await asyncio.sleep(min(takes_s, timeout_s))
+        timed_out = Unknown(Hint.FAILED, "timed out", is_timeout=True)
+        return timed_out if takes_s > timeout_s else await put(key, body, timeout_s=timeout_s, **options)
+
+    a.bucket.put = slowly
+    assert (await a.run(a.db.put("k", Random(0).randbytes(15_000).hex()))).commit == 1

@@ -604,3 +604,22 @@ async def test_a_write_is_refused_if_the_notes_of_killed_ones_cannot_be_listed(m
             patch.setattr(os, "listdir", failing)
             await db.put("k", 1)
         assert (await db.put("k", 1)).commit == 1
+
+
+def test_a_write_that_a_stopped_loop_has_left_is_settled_before_the_next(url, tmp_path, monkeypatch):
+    async def stop_as_it_is_sent(*_):
+        runner.get_loop().call_soon(signal.raise_signal, signal.SIGINT)
+        await asyncio.Future()
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            await db.put("k", "running")
+
+    bucketlog.init(url, tmp_path)
+    with asyncio.Runner() as runner, bucketlog.open(tmp_path) as blocking:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as ended:
+            patch.setattr(Replica, "swap", stop_as_it_is_sent)
+            runner.get_loop().run_until_complete(main())
+        [id] = write_ids(ended.value)
+        blocking.put("k", "stopped")
+        assert any(frame.decision_on(bytes.fromhex(id)) for frame in checkout_of(blocking._inner).health.head.frames)

@@ -7,7 +7,7 @@ from bucketlog.bucket.interface import Fetched
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Unavailable
 from bucketlog.history.outputs import END
-from bucketlog.jobs.listing import entries, read_whole_ledger
+from bucketlog.jobs.listing import entries
 from bucketlog.jobs.output import prefix_of
 from bucketlog.tasks import in_lanes
 
@@ -19,7 +19,11 @@ async def shared_outputs(checkout: Checkout) -> list[str]:
         attempts = ((job.id, attempt) for job in entries(view, "") for attempt in job.stored.attempts)
         return [prefix_of(id, attempt.generation) + END for id, attempt in attempts if attempt.is_output_shared]
 
-    return await read_whole_ledger(checkout, find, None)
+    async def read() -> list[str]:
+        view = await checkout.read_as_is(lambda view: view)  # while a move has both places closed, it cannot catch up
+        return await checkout.env.offload(lambda: find(view))
+
+    return await checkout.repairing(read)
 
 
 async def require_listed(client: BucketClient, shared: list[str], listed: Collection[str]) -> None:

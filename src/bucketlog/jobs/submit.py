@@ -130,8 +130,7 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     elif jobs and not checkout.client.clock.has_heard:
         await checkout.sync()
     clock = checkout.client.clock
-    is_behind_the_log = is_delayed and checkout.position.time > clock.present() + _CLOCK_LAG_S
-    now = round(clock.present_at_latest() if is_behind_the_log else clock.present(), 3)
+    now = round(clock.present_at_latest() if is_delayed and _is_behind_the_log(checkout) else clock.present(), 3)
     if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
         return False
     for id, job in jobs.items():
@@ -143,9 +142,14 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
 def delayed_by_runner(checkout: Checkout, job: JobRecord, delay_s: float) -> JobRecord:
     """A completion cannot wait to learn the time, as a submission does."""
     clock = checkout.client.clock
-    return (
-        job.delayed(clock.present_at_latest(), _CLOCK_LAG_S + delay_s) if delay_s else job.delayed(clock.present(), 0)
-    )
+    if not delay_s:
+        return job.delayed(clock.present(), 0)
+    is_in_doubt = not clock.is_settled or _is_behind_the_log(checkout)
+    return job.delayed(clock.present_at_latest() if is_in_doubt else clock.present(), _CLOCK_LAG_S + delay_s)
+
+
+def _is_behind_the_log(checkout: Checkout) -> bool:
+    return checkout.position.time > checkout.client.clock.present() + _CLOCK_LAG_S
 
 
 def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:

@@ -11,6 +11,7 @@ from msgspec import Struct
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_of, pack, unpack, unwrap_first, wrap
 
+STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in for `head` after a double swap
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
 
 
@@ -77,6 +78,8 @@ def plain_head(data: bytes) -> bytes:
     """A live store's `head`, or a backup's without the envelope before it."""
     if forward := forward_in(data):
         raise Closed(unwrap_first(Kind.CLOSED, data).store_id, forward)
+    if data.startswith(STOP_NOTICE):
+        raise Corrupt("the store was stopped because it may lack saved writes, and needs `bucketlog recover`")
     if kind_of(data) != Kind.BACKUP:
         return data
     unwrap_first(Kind.BACKUP, data)

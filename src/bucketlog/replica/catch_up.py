@@ -52,7 +52,8 @@ class CatchUp:
     @property
     def _must_be_gentle(self) -> bool:
         """On a full link, downloads side by side gain nothing, and a renewal's reply would queue behind them all."""
-        return self._client.holds_leases and self._client.latency_s > _FULL_LINK_S
+        client = self._client  # a bucket that is only far or slow has no quick replies, and needs them side by side
+        return client.holds_leases and client.latency_s > max(_FULL_LINK_S, 3 * client.distance_s)
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
         """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.

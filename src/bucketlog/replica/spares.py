@@ -16,13 +16,14 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
-from bucketlog.protocol.places import Closed
+from bucketlog.protocol.places import STOP_NOTICE, Closed
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.tasks import stop
 
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 4
+_SLOWEST_BYTES_PER_S = 1000
 _PARTING_WAIT_S = 2.0
 _PROMPT_S = 2.0  # an erasure leaves a round twice this long
 
@@ -37,6 +38,7 @@ class Spares:
         self._store_id = store_id
         self._secured = b""  # the chain of the last round that was
         self._spared_through = self._floor = 0
+        self._put_took_s = 0.0
         self._unspared: Head | None = None
         self._upload: asyncio.Task[None] | None = None
 
@@ -139,7 +141,7 @@ class Spares:
     async def _condemn(self, frame: Frame, etag: str, is_own: bool) -> None:
         """Readers would take that `head` for the log, and a recovery would call the store healthy."""
         logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
-        notice = f"bucketlog: round {frame.round} ({frame.chain.hex()}) had a rival. Run `bucketlog recover`.\n"
+        notice = STOP_NOTICE + f"{frame.round} ({frame.chain.hex()}) had a rival. Run `bucketlog recover`.\n".encode()
         with suppress(Unavailable):  # the next writer tries again
             if not is_own:  # an older release may have reported that round
                 key = names.new_object("heads", frame.position(self._store_id), self._client.env.random)
@@ -149,7 +151,7 @@ class Spares:
                 if found.etag != etag:
                     return
                 await self._client.create(key, found.body)
-            await self._client.swap(names.HEAD, notice.encode(), etag)
+            await self._client.swap(names.HEAD, notice, etag)
 
     async def _require_not_emptied(self, head: Head) -> None:
         """The spares may have been deleted along with `head`, and all else."""
@@ -171,7 +173,11 @@ class Spares:
 
     async def _put(self, key: str, frames: list[Frame]) -> Stored | Unknown:
         body = encode_segment(key, self._store_id, frames)[1]
-        reply = await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=self._timeout_s())
+        # A slow link may hide an upload's progress, so a try gets longer than the last took, if its size needs that.
+        timeout_s = max(self._timeout_s(), min(3 * self._put_took_s, len(body) / _SLOWEST_BYTES_PER_S))
+        began_at = self._client.env.now()
+        reply = await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=timeout_s)
+        self._put_took_s = self._client.env.now() - began_at
         date = self._client.bucket.time() or self._client.time()  # that reply's, which shows even a hidden pause
         if isinstance(reply, Stored) and date - frames[-1].time > _PROMPT_S:
             await self._take_back_if_erased(key, frames[0].round)

@@ -10,9 +10,20 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials
-from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import (
+    Conflict,
+    Corrupt,
+    Error,
+    HistoryGone,
+    InvalidInput,
+    LeaseLost,
+    NotLive,
+    OutcomeUnknown,
+    Unavailable,
+)
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -20,6 +31,7 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
+from bucketlog.replica.spares import Unsecured
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.doubts import (
     Doubts,
@@ -122,6 +134,8 @@ class Committer:
                     decision = await self._find_decision(id, head)
                 except HistoryGone as error:  # it may be undecided, so it must still be cancelled
                     decision, gone = None, error
+                if decision and decision.verdict <= Verdict.EDITED and decision.round == at.round:
+                    await self._secure_newest(head)
         except TimeoutError:
             raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
         except (Unavailable, HistoryGone) as error:
@@ -135,6 +149,17 @@ class Committer:
                 "asking again will not help. Look at the records that it would have written."
             ) from gone
         return decision
+
+    async def _secure_newest(self, head: Head) -> None:
+        """Its maker may have been cut off first. Whoever may not write can only say what `head` says."""
+        replica = self._replica
+        if head.format == FORMAT_VERSION and head.frames and replica.spares.is_needed_for(head.frames[-1]):
+            try:
+                await replica.residence.examine(head.index)
+                await replica.spares.before_swap(head, replica.known.etag if replica.known.head is head else "")
+            except (NotLive, Unsecured) as error:
+                if isinstance(error, Unsecured) and not self._client.was_denied:
+                    raise
 
     async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:
         """The log holds no decision on it up to `seen`. Gives whichever comes first after that, if any does."""

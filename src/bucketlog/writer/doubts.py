@@ -146,7 +146,7 @@ def write_ids(error: BaseException) -> list[str]:
         return [error.id] if isinstance(error, OutcomeUnknown) else []
     if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
         loops = passed_through(error)
-        name_in(error, (it for each in list(_locking) for it in each.writes if it.result.get_loop() in loops))
+        name_in(error, (it for each in _all_locking() for it in each.writes if it.result.get_loop() in loops))
     ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
     if isinstance(error, BaseExceptionGroup):
         ids += [id for member in error.exceptions for id in write_ids(member)]
@@ -204,7 +204,7 @@ class Doubts:
 
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        ids = dict(self._own) | dict.fromkeys(self.under_way.sent_from(interrupted_loop()))
+        ids = dict(self._own) | dict.fromkeys(self.under_way.standing_still())
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
@@ -235,10 +235,14 @@ class _UnderWay:
     def writes(self) -> list[Write]:
         return list(self._slots)
 
-    def sent_from(self, loop: asyncio.AbstractEventLoop | None) -> list[bytes]:
-        """By any of this process's databases of the same checkout. A write that is cancelled in vain is sent again."""
-        twins = [each for each in list(_locking) if each._folder == self._folder] if loop else []
-        return [write.id for each in twins for write in each.writes if write.result.get_loop() is loop and write.id]
+    def standing_still(self) -> list[bytes]:
+        """What this process's other databases of the checkout have sent from a loop that is interrupted or has stopped.
+
+        A write that is cancelled in vain is sent again.
+        """
+        twins = [each for each in _all_locking() if each is not self and each._name == self._name]
+        loops = ((write.id, write.result.get_loop()) for each in twins for write in each.writes)
+        return [id for id, loop in loops if id and (loop is interrupted_loop() or not loop.is_running())]
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
@@ -288,6 +292,12 @@ class _UnderWay:
         self._file, self._file_name = file, name
         _locking.add(self)
         return file
+
+
+def _all_locking() -> list[_UnderWay]:
+    while True:
+        with suppress(RuntimeError):  # another thread has added one
+            return list(_locking)
 
 
 def _in_forked_child() -> None:
