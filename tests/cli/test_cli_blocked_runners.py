@@ -47,7 +47,8 @@ def forks_and_execs(job):
 
 async def main():
     async with bucketlog.aio.open() as db:
-        job = bucketlog.JobDefinition(function=globals()[sys.argv[1]], timeout=float(sys.argv[2]))
+        function, timeout, limit = globals()[sys.argv[1]], float(sys.argv[2]), int(sys.argv[3]) or None
+        job = bucketlog.JobDefinition(function=function, timeout=timeout, limit=limit)
         await db.work({"task": job, "ping": lambda job: None}, ttl=6, concurrency=2)
 
 asyncio.run(main())
@@ -92,11 +93,11 @@ except ChildProcessError:
 """
 
 
-def start_blocked(cli, teammate, function, timeout_s=3600):
+def start_blocked(cli, teammate, function, timeout_s=3600, limit=0):
     """Gives the blocked runner, and starts another beside it."""
     os.mkfifo(cli.folder / "gate")
     teammate.jobs.submit("task", "one")
-    runner = cli.start(command=[sys.executable, "-c", RUNNER, function, str(timeout_s)])
+    runner = cli.start(command=[sys.executable, "-c", RUNNER, function, str(timeout_s), str(limit)])
     until(lambda: (cli.folder / "starts").exists() and starts(cli))
     define(cli, task=script("echo again >> starts"), other=script("true"))
     cli.start("work")
@@ -141,6 +142,16 @@ def test_a_job_that_keeps_the_gil_can_be_cancelled(cli, teammate):
     start_blocked(cli, teammate, "keeps_the_gil")
     teammate.jobs.cancel("one")
     until(lambda: outcomes(teammate.jobs.show("one")) == ["lost"])
+
+
+def test_a_job_that_is_cancelled_as_it_keeps_the_gil_keeps_its_turn_under_a_limit(cli, teammate):
+    start_blocked(cli, teammate, "keeps_the_gil", limit=1)
+    teammate.jobs.submit("task", "two")
+    teammate.jobs.cancel("one")
+    assert teammate.jobs.wait("two", 25).state == "pending"  # a takeover would have come by then
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+    assert outcomes(teammate.jobs.show("one")) == ["cancelled"]
 
 
 def test_a_job_that_blocks_its_runner_times_out_and_its_retry_waits_for_it(cli, teammate):

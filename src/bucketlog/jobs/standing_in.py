@@ -117,15 +117,15 @@ class StandingIn:
 
         def grants(view: LocalView) -> list[Grant]:
             entry = ledger.load(view, call.id)
-            return list(filter(is_kept, open_grants(view))) if entry and self._is_running(entry) else []
+            return list(filter(is_kept, open_grants(view))) if entry and self._must_keep(view, entry) else []
 
         kept = await checkout.read(grants, 0)
         await asyncio.gather(*(self._change_heartbeat(checkout, grant) for grant in kept))
 
-    def _is_running(self, entry: ledger.JobEntry) -> bool:
-        """Here, and not cancelled."""
+    def _must_keep(self, view: LocalView, entry: ledger.JobEntry) -> bool:
+        """A cancelled job is let go, unless the next under its limit would then start beside it."""
         is_ours = entry.claim is not None and entry.claim.runner == self._principal.name
-        return is_ours and entry.is_held and entry.stored.state == "pending"
+        return is_ours and entry.is_held and (entry.stored.state == "pending" or may_be_overlapped(view, entry.id, 0))
 
     async def _change_heartbeat(self, checkout: Checkout, grant: Grant) -> None:
         heartbeat, heard_at = Heartbeat(checkout, grant), self._last.at
