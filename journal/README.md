@@ -447,3 +447,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-06](bug-spares-06-stopped-store-says-nothing.md) | a stopped store does not tell others what to do | fixed |
 | [standin-10](bug-standin-10-slow-replies-starve-a-holder.md) | a holder whose replies are slow never catches up | fixed |
 | [standin-11](bug-standin-11-cancel-during-gil-call.md) | cancelling a job that keeps the GIL lets the next under its limit start beside it | fixed |
+| [rescue-07](bug-rescue-07-recover-undoes-a-delete.md) | a second `recover` undoes a delete that the first one's snapshot holds | fixed |

@@ -10,10 +10,9 @@ the error's advice dropped its saved writes.
 Cause: The fix of salvage-01 counted a recovery's snapshot as left out by its date alone.
 
 Fix: Such a snapshot keeps the digest, log size and time of the position that it was made from. It is passed over if the
-local copy came through that position, or if the records show that the copy descends from it.
+local copy came through that position. Judging by the records instead was tried, and missed deletes: see rescue-07.
 
-Cost: The comparison restores that snapshot beside the checkout. It cannot tell if the checkout is over 128 rounds ahead
-and has since deleted the snapshot's newest records. `recover` then still asks for `--discard`, and says to add it
-there.
+Cost: It cannot tell if the checkout is over 128 rounds ahead and the log is gone. `recover` then still asks for
+`--discard`, and says to add it there.
 
 Test: `tests/copies/test_earlier_recoveries.py`, the first three.

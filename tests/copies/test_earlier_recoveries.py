@@ -37,7 +37,10 @@ async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_bloc
         else:
             world.bucket.objects = earlier if loss == "rollback" else {}
         await fail_to_recover(world, behind)
-        await recover_to(a, None)
+        if is_in_doubt := lead == 60 and loss != "head":  # no round is left that shows where it was made from
+            with pytest.raises(Diverged, match="add --discard here"):
+                await recover_to(a, None)
+        await recover_to(a, None, discard=is_in_doubt)
         assert await joined_records(world) == expected
 
 
@@ -162,6 +165,27 @@ async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_
         await asyncio.sleep(5)
         world.bucket.write("head", earlier)
         await fill(a.db, 40)
+        world.bucket.delete("head")
+        with pytest.raises(Diverged):
+            await recover_to(a, None)
+
+
+@pytest.mark.parametrize("lead", [3, 60])
+@virtual
+async def test_a_delete_that_only_an_earlier_recoverys_snapshot_holds_is_not_undone_unasked(lead):
+    with World(tuning=ON_REQUEST) as world:
+        a, x = await idle(world, "a", "x")
+        for key in "old", "new":
+            await x.db.put(key, 1)
+        await a.db.sync()
+        earlier = dict(world.bucket.objects)
+        await x.db.delete("new")
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await fill(a.db, lead, keys=100)
+        await asyncio.sleep(5)
+        await recover_to(x, None, discard=True)
+        await lose_spares(world)
         world.bucket.delete("head")
         with pytest.raises(Diverged):
             await recover_to(a, None)

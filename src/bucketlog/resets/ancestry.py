@@ -95,8 +95,6 @@ def descends(newer: LocalView, older: LocalView, stop: threading.Event) -> bool 
     None if a record is gone that is newer than all that they share: it was deleted since, or is of another history.
     """
     commit, shared = older.position.commit, 0
-    if older.position.round > newer.position.round:  # a recovery's snapshot, whose numbers have jumped already
-        commit = max((max(batch.versions, default=0) for batch in until(stop, older.stream(b"", END))), default=0)
     for batch in until(stop, newer.stream(b"", END)):
         is_old = [version <= commit for version in batch.versions]
         entries = list(compress(zip(batch.values, batch.versions, strict=True), is_old))
