@@ -448,3 +448,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-10](bug-standin-10-slow-replies-starve-a-holder.md) | a holder whose replies are slow never catches up | fixed |
 | [standin-11](bug-standin-11-cancel-during-gil-call.md) | cancelling a job that keeps the GIL lets the next under its limit start beside it | fixed |
 | [rescue-07](bug-rescue-07-recover-undoes-a-delete.md) | a second `recover` undoes a delete that the first one's snapshot holds | fixed |
+| [rescue-03](bug-rescue-03-recover-to-a-left-place-revives-erased.md) | `recover --to` a place that the store had left puts erased values into the live store | partly fixed |
+| [rescue-04](bug-rescue-04-repair-refused-for-a-lost-snapshot-round.md) | a repair is refused for a lost write, though the lost round held no commit | open |
+| [rescue-05](bug-rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |

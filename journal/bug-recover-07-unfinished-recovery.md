@@ -12,11 +12,12 @@ floor, where no collection looks.
 
 Fix: They are now tried last, and anything dated later than the local copy counts as left out. An erasure lists them
 before it commits its floor, and deletes them afterwards. A recovery that is still running sees that floor in `head`,
-and gives up.
+and gives up. It missed the upload of a recovery that lost to another, which is rescue-05.
 
 Cost: The recovery of 0.2.0 would not give up, so uploads under ten minutes old are spared, and the erasure fails and
 says to run it again. An erasure lists `lineages/` twice more. It leaves a lineage that has rounds, since they are saved
 writes.
 
 Test: `test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_commits`, in `tests/copies/test_left_out.py`,
-and the last two in `tests/copies/test_erasure_after_recovery.py`.
+and the tests of an unfinished or overtaken recovery in
+`tests/copies/test_erasure_after_recovery.py`.

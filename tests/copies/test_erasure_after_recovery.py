@@ -1,14 +1,15 @@
 """A recovery brings back nothing that the store has erased."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from maintenance.test_erasure import SECRET, holds_secret
-from places import BACKUP, recover_to, start_at
+from places import BACKUP, HOME, NEW, recover_to, start_at
 from test_left_out import idle
-from upkeep_helpers import joined_records, records
+from upkeep_helpers import joined_records, records, spares_in
 
-from bucketlog import Conflict, OutcomeUnknown, Unfinished
+from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -123,3 +124,77 @@ async def test_a_recovery_that_an_erasure_has_overtaken_does_not_land_without_it
             await recovering
         await recover_to(a, None, discard=True)
         assert "lost" in await joined_records(world)
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@virtual
+async def test_a_recovery_at_a_place_that_the_store_moved_from_drops_only_what_was_erased_since(is_erased):
+    with World() as world:
+        a, _ = await backed_up(world)
+        await a.run(a.db.move(NEW))
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        expected = await records(a.db)
+        world.bucket.place(NEW).objects.clear()
+        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
+        assert bool(holding(world.bucket)) != is_erased
+        joined = (await start_at(world, "c", HOME)).db
+        assert await records(joined) == expected
+        await joined.verify(bucket=True)
+
+
+async def with_a_rival_recovery(world):
+    """The one that began later is left unfinished, with names just above the other's."""
+    a, b = await idle(world, "a", "b")
+    await a.db.put("token", SECRET)
+    await b.db.sync()
+    world.bucket.delete("head")
+    slow = world.bucket.inject("hold", "PUT", "lineages/", client="a")
+    recovering = asyncio.ensure_future(recover_to(a, None, timeout=100))
+    await slow.reached()
+    await asyncio.sleep(1)
+    world.bucket.inject("internal", "PUT", "head", client="b")
+    with pytest.raises(OutcomeUnknown):
+        await recover_to(b, None, timeout=3)
+    world.bucket.heal()
+    await recovering
+    return a
+
+
+@virtual
+async def test_an_erasure_reaches_what_a_rival_recovery_uploaded():
+    with World() as world:
+        a = await with_a_rival_recovery(world)
+        with pytest.raises(Unfinished, match="recovery"):
+            await a.run(erase(a.db))
+        await asyncio.sleep(610)
+        await a.run(a.db.gc(keep_history=0))
+        assert not holding(world.bucket)
+
+
+@pytest.mark.parametrize("meanwhile", ["rewind", "recovery", "writes"])
+@virtual
+async def test_an_erasure_that_was_paused_for_hours_takes_no_later_snapshot_for_a_rivals(meanwhile):
+    with World() as world:
+        a = await with_a_rival_recovery(world)
+        collector = await world.start("collector", follow=False)
+        listing = world.bucket.inject("hold", "LIST", "lineages/", client="collector")
+        erasing = collector.spawn(collector.db.gc(keep_history=0))
+        await listing.reached()
+        collector.machine.freeze()
+        world.bucket.heal()
+        saved = await a.db.put("kept", 1)
+        await a.db.put("kept", 2)
+        if meanwhile == "rewind":
+            await a.db.rewind(saved.commit)
+        elif meanwhile == "recovery":
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        await a.db.snapshot(full=True)
+        await asyncio.sleep(3 * 3600)
+        for key in spares_in(world.bucket):  # as with an older release, no round shows that it landed
+            world.bucket.delete(key)
+        collector.machine.thaw()
+        with suppress(Conflict, OutcomeUnknown, Unavailable, Unfinished):
+            await erasing
+        await a.db.verify(bucket=True)
+        assert await joined_records(world) == await records(a.db)

@@ -1,7 +1,9 @@
 """Open bugs in which a recovery strands a checkout that is only behind."""
 
+import asyncio
+
 from copies.places import recover_to
-from open_bugs import expect, open_bug
+from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, records
 
 from bucketlog import Diverged
@@ -27,3 +29,23 @@ async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_u
         except Diverged as error:
             found = error
         expect(found == await records(a.db), f"it did not catch up: {found}")
+
+
+@open_bug("rescue-04")
+@virtual
+async def test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_no_commit(monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await b.db.put("k", 1)
+        expected = await records(a.db)
+        await b.db.snapshot()
+        await asyncio.sleep(5)  # for its spare to land
+        world.bucket.objects.clear()
+        await recover_to(a, None)
+        assert await records(b.db) == expected
+        database = type(b.db._checkout._local.files.database)
+        await b.db.close()
+        monkeypatch.setattr(database, "furthest_position", lambda _: None)  # the tables of 0.2.0 name none
+        (log := b.machine.path / ".bucketlog/state/log").write_bytes(bytes(log.stat().st_size))
+        with expect_no(Diverged, "lost a write"):
+            assert await records((await world.start("b", follow=False)).db) == expected

@@ -1,6 +1,7 @@
 """The uploads of recoveries that never landed. They are named above every floor, where no collection looks.
 
 An erasure lists them, commits its floor, and only then deletes them. A recovery that sees a new collection gives up.
+That commit names the erasure's lineage, so it fails if a rewind or a recovery has landed since the erasure began.
 """
 
 from collections import defaultdict
@@ -16,10 +17,16 @@ SPARED_S = 600.0  # the recovery of an older release would land all the same
 
 async def unfinished_recoveries(client: BucketClient, head: Head) -> tuple[list[Listed], bool]:
     """Their objects, and whether some are spared for now. One that has rounds did land, and may hold saved writes."""
-    by_lineage, far = defaultdict(list), head.position.round + RECOVERY_GAP // 2
+    by_lineage, known = defaultdict(list), {lineage.id.hex(): lineage.cause for lineage in head.index.lineages}
+    # The rival of a recovery that did land is named just above it.
+    above = head.position.round + (1 if "recover" in known.values() else RECOVERY_GAP // 2)
     for entry in await client.whole_listing(names.LINEAGES):
-        if names.named_from(entry.key, far):
-            by_lineage[entry.key.split("/")[1]].append(entry)
-    found = [entries for entries in by_lineage.values() if not any("/segments/" in entry.key for entry in entries)]
+        if names.round_of(entry.key) is not None and (lineage := entry.key.split("/")[1]) not in known:
+            by_lineage[lineage].append(entry)
+    found = [
+        entries
+        for entries in by_lineage.values()
+        if all(names.named_from(entry.key, above) and "/segments/" not in entry.key for entry in entries)
+    ]
     old = [entries for entries in found if client.time() - max(entry.modified for entry in entries) > SPARED_S]
     return [entry for entries in old for entry in entries], len(old) < len(found)

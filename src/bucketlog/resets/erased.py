@@ -1,17 +1,30 @@
 """A recovery onto a copy must not bring back what the store has erased since the copy was made."""
 
 import math
+from contextlib import suppress
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import Unavailable, Unfinished
+from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.errors import Corrupt, Unavailable, Unfinished
 from bucketlog.protocol import names
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.places import Forward, forward_in, handover_in
 
 
 def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
     """Whether it may hold history that the store dropped before its time. The store's begins at `history_round`."""
     later = (ref.position.time for ref in copy.index.snapshots if ref.position.round >= history_round)
     return copy.index.history_round < history_round and next(later, math.inf) > kept_since
+
+
+async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:
+    """The last `head` of a place that the store has moved from. A recovery that closes a place keeps no such copy."""
+    for entry in await client.whole_listing(names.LINEAGES):
+        if "/heads/" in entry.key and names.round_of(entry.key) == forward.round:
+            with suppress(Missing, Corrupt):
+                body = await client.read(entry.key, bytes)
+                if forward_in(body) == forward and (head := handover_in(body).head):
+                    return HeadBytes(head).whole()
+    return None
 
 
 async def delete_before(client: BucketClient, floor: int) -> None:

@@ -35,7 +35,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
-from bucketlog.resets.erased import delete_before, holds_erased
+from bucketlog.resets.erased import delete_before, holds_erased, kept_by_move
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_lineages import noted_in, noting
@@ -186,6 +186,12 @@ class _Recovery:
         if target.copy_of and found.head:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
             self._note_erasures(found.head)
+        elif found.forward:
+            try:
+                if left_behind := target.last_head or await kept_by_move(to, found.forward):
+                    self._note_erasures(left_behind)
+            except Unavailable as error:
+                self._do_without(error)
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
             self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
