@@ -322,7 +322,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
-| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
+| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | partly fixed |
 | [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | fixed |
 | [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | fixed |
 | [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |

@@ -15,5 +15,7 @@ it takes that place's commits and closes it.
 Cost: A place that does not answer costs one timeout, and is only reported, since its bucket may be long gone. A
 checkout that joined after the move, or followed it with an older release, knows of no such place.
 
+Later: A tester found a case that this fix missed: rescue-02.
+
 Test: In `tests/copies/test_recovery_surveys.py`,
 `test_a_rollback_to_before_the_store_left_a_place_does_not_leave_two_live` and the next.

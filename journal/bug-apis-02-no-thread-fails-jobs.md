@@ -14,4 +14,6 @@ Fix: A callable with no thread is handed back unstarted. `offload` waits for a t
 
 Cost: A runner that can never start a thread waits, where it used to raise `RuntimeError`.
 
+Later: This fix brought known-03.
+
 Test: `test_a_runner_that_has_no_thread_for_a_callable_leaves_the_job_to_others` in `tests/jobs/test_job_children.py`.

@@ -16,5 +16,7 @@ can read the older log. A server that also overwrites a spare in spite of `If-No
 
 Cost: See loss-51.
 
+Later: Testers found gaps in this fix: spares-03 and spares-04.
+
 Test: `test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_write` in `tests/replica/test_spares.py`. In
 `tests/replica/test_spares_on_minio.py` a proxy applies the swap late, since no real stall has done it again.

@@ -14,5 +14,7 @@ dates-04.
 
 Cost: Such a handler's write takes a round more.
 
+Later: A tester found a case that this fix missed: dates-07.
+
 Test: `test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted`, in
 `tests/writer/test_interruptions.py`.

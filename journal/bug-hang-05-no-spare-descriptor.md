@@ -14,3 +14,5 @@ and fetching ahead go on after it.
 **Cost:** None known.
 
 **Test:** `tests/replica/test_persistence.py`, the two tests of descriptors.
+
+Later: The same harm came by another way: apis-04.

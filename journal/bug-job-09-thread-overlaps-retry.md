@@ -16,6 +16,8 @@ for a cancelled thread. The code's writes are refused from the timeout on.
 Cost: A thread that never returns holds up its job until its database is closed, or the lock is broken. A 0.2.0
 runner ignores the lock.
 
+Later: A tester found a case that this fix missed: standin-02.
+
 Test: `test_code_that_cannot_be_stopped_is_joined_by_none_on_another_runner`, and
 `test_a_job_that_is_retried_by_hand_waits_for_its_code_that_runs_on` with the one after it, in
 `tests/jobs/test_job_failures.py`.

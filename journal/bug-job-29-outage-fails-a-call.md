@@ -13,5 +13,7 @@ Fix: Inside a job, every deadline is on a clock that the runner winds only while
 
 Cost: Waits inside a job end later.
 
+Later: The same harm came by another way: ledger-01.
+
 Test: `test_no_call_of_a_job_fails_for_an_outage` in `tests/jobs/test_job_timeouts.py`;
 `test_a_command_sits_out_an_outage_whether_or_not_it_is_frozen` in `tests/cli/test_cli_job_timeouts.py`.

@@ -16,4 +16,6 @@ fails aloud. The other errors are `DiskError`.
 
 Cost: None.
 
+Later: A tester found a case that this fix missed: dates-05.
+
 Test: `tests/promises/test_every_failed_file_operation.py`.

@@ -15,4 +15,6 @@ check.
 
 Cost: Each backup reads the ledger once more, locally.
 
+Later: This fix brought rescue-06.
+
 Test: `test_no_copy_is_called_whole_while_every_listing_hides_an_output`, in `tests/copies/test_job_output.py`.

@@ -1,6 +1,6 @@
 # last-01: an unfinished `recover` in a checkout that is behind blocks a better one
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the last fixes, a model.
 
@@ -12,7 +12,8 @@ Cause: The fix of salvage-01 counted a recovery's snapshot as left out by its da
 Fix: Such a snapshot keeps the digest, log size and time of the position that it was made from. It is passed over if the
 local copy came through that position. Judging by the records instead was tried, and missed deletes: see rescue-07.
 
-Cost: It cannot tell if the checkout is over 128 rounds ahead and the log is gone. `recover` then still asks for
+Still open: It cannot tell if the checkout is over 128 rounds ahead and the log is gone. `recover` then still asks for
 `--discard`, and says to add it there.
 
-Test: `tests/copies/test_earlier_recoveries.py`, the first three.
+Test: `tests/copies/test_earlier_recoveries.py`, the first three. The rest is in
+`tests/known_issues/test_open_recovery_refusals.py`.

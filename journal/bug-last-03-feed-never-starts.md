@@ -13,4 +13,6 @@ after 10 s with no reader.
 
 Cost: A task for each batch of such a stream.
 
+Later: A tester found a case that this fix missed: dates-06.
+
 Test: `test_a_stream_gets_on_although_each_read_is_cut_short`, in `tests/api/test_interrupted_reads.py`.

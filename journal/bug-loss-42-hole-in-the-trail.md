@@ -13,3 +13,5 @@ State: fixed
 **Cost.** One listing after two 404s.
 
 **Test.** `test_gc_leaves_a_whole_trail_whatever_it_fails_to_read`.
+
+Later: The same harm came by another way: admin-06.

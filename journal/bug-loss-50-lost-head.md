@@ -23,5 +23,7 @@ make over 10.
 Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
 of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
 
+Later: Testers found gaps in this fix: spares-01 and spares-04.
+
 Test: `tests/replica/test_spares.py`. The rest is `test_a_write_outlives_head_and_a_writer_that_is_killed_at_once`, in
 `tests/known_issues/`, expected to fail.

@@ -20,4 +20,6 @@ lone put's median went from 8 to 15 ms to 14 to 24 ms, in four runs. Each round 
 Putting back an old `head` alone now takes a `recover`. A reader can see the stale `head` until a writer has
 replaced it, and then diverges. Rounds that only an older release has handled have no spare.
 
+Later: Testers found gaps and regressions in this fix: spares-01 to spares-05.
+
 Test: `tests/replica/test_spares.py`, and `tests/replica/test_spares_on_minio.py` with a real server.

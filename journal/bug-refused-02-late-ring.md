@@ -22,4 +22,6 @@ lost a race leaves it until it has won: 200 racers otherwise made 300 more reque
 two loops of commands and a writer 200 ms away, a command's median write went from 108 to 151 ms, and the far writer's p90
 from 1.47 to 1.60 s.
 
+Later: The same harm came by another way: spares-02.
+
 Test: `test_an_erasure_outlasts_a_ring_that_the_server_applies_late`, in `tests/maintenance/test_erasure.py`.

@@ -1,12 +1,13 @@
-"""Open bugs in which a recovery strands a checkout that is only behind."""
+"""Open bugs in which a recovery is refused, or strands a checkout, though no commit is lost."""
 
 import asyncio
 
+import pytest
 from copies.places import recover_to
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
-from bucketlog import Diverged
+from bucketlog import Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -49,3 +50,22 @@ async def test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_n
         (log := b.machine.path / ".bucketlog/state/log").write_bytes(bytes(log.stat().st_size))
         with expect_no(Diverged, "lost a write"):
             assert await records((await world.start("b", follow=False)).db) == expected
+
+
+@open_bug("last-01")
+@virtual
+async def test_an_unfinished_recovery_in_a_checkout_that_is_far_behind_does_not_block_a_better_one():
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = [await world.start(name, follow=False) for name in ("a", "behind")]
+        await behind.db.put("first", 1)
+        await fill(a.db, 60, keys=100)
+        expected = await records(a.db)
+        await asyncio.sleep(5)
+        world.bucket.objects.clear()
+        world.bucket.inject("internal", "PUT", "head")
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(behind, None, timeout=3)
+        world.bucket.heal()
+        with expect_no(Diverged, "add --discard here"):
+            await recover_to(a, None)
+        assert await joined_records(world) == expected
