@@ -3,7 +3,8 @@
 The work is to put `k`, once the block has ended.
 """
 
-import multiprocessing
+import asyncio
+import multiprocessing.pool
 import os
 import shlex
 import shutil
@@ -19,6 +20,7 @@ from pathlib import Path
 from unittest import mock
 
 import bucketlog
+import bucketlog.aio
 
 STEP = [sys.executable, __file__, "write"]
 
@@ -152,9 +154,97 @@ def spawned_by_a_thread(db):
         threading.Thread(target=multiprocessing.get_context("spawn").Process(target=write).start).start()
 
 
+def system_in_a_spawned_worker(db):
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    with lost_block(db):
+        pool.submit(start_a_step_by_system)
+    return pool
+
+
+def start_a_step_by_system():
+    system(shlex.join(STEP))
+
+
+def generator_given_to_map(db):
+    with multiprocessing.pool.ThreadPool(1) as pool, lost_block(db):
+        pool.map(abs, (subprocess.Popen(STEP).pid for _ in range(1)))
+
+
+def generator_given_to_imap(db):
+    pool = multiprocessing.pool.ThreadPool(1)
+    with lost_block(db):
+        pool.imap(bool, map(write, range(1)))
+    return pool
+
+
+def unfenced_pool_in_a_program(db, method="fork", work="write"):
+    with suppress(ValueError), db.lease("x"):
+        program = subprocess.Popen([sys.executable, __file__, "feed_an_unfenced_pool", method, work])
+        until(Path("waiting").exists)
+        raise ValueError
+    return program
+
+
+def unfenced_spawned_pool_in_a_program(db):
+    return unfenced_pool_in_a_program(db, "spawn", "start_a_step_from_work")
+
+
+def start_a_step_from_work():
+    subprocess.run(STEP)
+
+
+def feed_an_unfenced_pool(method, work):
+    context = multiprocessing.get_context(method)
+    with bucketlog.open(follow=False) as db, db.unfenced(), ProcessPoolExecutor(1, context) as pool:
+        pool.submit(globals()[work]).result()
+
+
+def lease_inside_unfenced(db):
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    with db.unfenced(), lost_block(db):
+        pool.submit(write)
+    return pool
+
+
+def thread_that_inherits_the_context(db):
+    with db.lease("x"):
+        threading.Thread(target=write).start()
+
+
+def caller_of_a_dropped_generator(_, is_its_task=False):
+    tasks, closed = [], asyncio.Event()
+
+    async def write_once_closed(db):
+        await closed.wait()
+        with suppress(bucketlog.LeaseLost):
+            await db.put("k", 1)
+        Path("tried").touch()
+
+    async def items(db):
+        try:
+            async with db.lease("x"):
+                if is_its_task:
+                    tasks.append(asyncio.create_task(write_once_closed(db)))
+                yield
+        finally:
+            closed.set()
+
+    async def main():
+        async with bucketlog.aio.open() as db:
+            async for _ in items(db):
+                break
+            await (tasks[0] if is_its_task else write_once_closed(db))
+
+    asyncio.run(main())
+
+
+def task_of_a_dropped_generator(db):
+    caller_of_a_dropped_generator(db, is_its_task=True)
+
+
 if __name__ == "__main__":
-    if sys.argv[1] in ("write", "start_an_unfenced_step"):
-        globals()[sys.argv[1]]()
+    if sys.argv[1] in ("write", "start_an_unfenced_step", "feed_an_unfenced_pool"):
+        globals()[sys.argv[1]](*sys.argv[2:])
     else:
         with bucketlog.open(poll_interval=5) as db:
             kept = globals()[sys.argv[1]](db)

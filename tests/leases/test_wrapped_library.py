@@ -84,12 +84,33 @@ def saves(url, tmp_path, monkeypatch):
         "holder_dies_as_it_releases",
         "forked_initializer",
         "spawned_by_a_thread",
+        "system_in_a_spawned_worker",
+        "generator_given_to_map",
+        "generator_given_to_imap",
+        "lease_inside_unfenced",
+        "task_of_a_dropped_generator",
     ],
 )
 def test_the_work_of_a_lost_lease_is_refused(saves, program):
     assert not saves(program)
 
 
-@pytest.mark.parametrize("program", ["unfenced_in_a_worker", "unfenced_in_a_program", "thread_of_a_forked_child"])
+@pytest.mark.parametrize(
+    "program",
+    [
+        "unfenced_in_a_worker",
+        "unfenced_in_a_program",
+        "thread_of_a_forked_child",
+        "unfenced_pool_in_a_program",
+        "unfenced_spawned_pool_in_a_program",
+        "caller_of_a_dropped_generator",
+    ],
+)
 def test_work_that_was_let_go_is_saved(saves, program):
     assert saves(program)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="threads inherit no context")
+def test_a_thread_that_inherits_the_context_is_let_go(saves, monkeypatch):
+    monkeypatch.setenv("PYTHON_THREAD_INHERIT_CONTEXT", "1")
+    assert saves("thread_that_inherits_the_context")

@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
-from contextvars import ContextVar
+from contextvars import ContextVar, Token
 from typing import TYPE_CHECKING, Final, NamedTuple
 
 from bucketlog.checkout import Checkout, Fence
@@ -32,6 +32,7 @@ class Block:
         self.clock = current_clock()
         self.pid = os.getpid()
         self.is_open = True
+        self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
         self._ending: bytearray | mmap.mmap = bytearray(1)
         self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
@@ -121,6 +122,7 @@ class Origin(NamedTuple):
     likely: tuple[Block, ...] = ()  # they started this thread, which may since have been given anyone's work
     parents: tuple[ParentLease, ...] = ()  # another process's blocks handed it to a pool
     starts_worker: bool = False  # a pool is starting one, which will do anyone's work
+    opted_out: frozenset[str] = frozenset()  # the stores on which another process handed it over in `unfenced`
 
 
 entered: ContextVar[tuple[Block, ...]] = ContextVar("bucketlog_fences", default=())
@@ -129,10 +131,20 @@ open_blocks: dict[Block, None] = {}
 worked_for: list[ParentLease] = []  # in a pool's worker, the leases of the work in hand
 
 
+def entered_blocks() -> list[Block]:
+    """The caller's. asyncio closes a dropped generator in a new task, which cannot take the caller out of it."""
+    for block in (blocks := entered.get()):
+        if block.dropped_entry:
+            with suppress(ValueError, RuntimeError):  # only the context that entered can, so the block's tasks stay in
+                entered.reset(block.dropped_entry)
+                entered.set(blocks := tuple(other for other in blocks if other is not block))
+    return [block for block in blocks if block.applies]
+
+
 def own_blocks() -> list[Block]:
     """Those that the caller certainly works for, on any store, outermost first."""
     handed = [block for block in origin.get().certain if block.binds(is_certain=True)]
-    return [*handed, *(block for block in entered.get() if block.applies)]
+    return [*handed, *entered_blocks()]
 
 
 def possible_blocks() -> list[Block]:
@@ -157,7 +169,23 @@ def blocks_as_parents(borrowed: Iterable[Block] = ()) -> list[ParentLease]:
 
 def without_opted_out(parents: Iterable[ParentLease]) -> list[ParentLease]:
     """`unfenced` lifts other processes' blocks too, but not the lease of a command."""
-    stores = {block.store_id for block in own_blocks() if not block.fence}
+    return _without_blocks_on(_unfenced_stores(), parents)
+
+
+def inherited_in_force(inherited: Iterable[ParentLease]) -> list[ParentLease]:
+    """A pool's worker has its maker's, whoever its work comes from."""
+    return _without_blocks_on(opted_out_stores(), inherited)
+
+
+def opted_out_stores() -> frozenset[str]:
+    return origin.get().opted_out | _unfenced_stores()
+
+
+def _unfenced_stores() -> frozenset[str]:
+    return frozenset(block.store_id for block in own_blocks() if not block.fence)
+
+
+def _without_blocks_on(stores: frozenset[str], parents: Iterable[ParentLease]) -> list[ParentLease]:
     return [parent for parent in parents if not (parent.is_block and parent.store_id in stores)]
 
 

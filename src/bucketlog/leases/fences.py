@@ -17,6 +17,8 @@ from bucketlog.leases.blocks import (
     Block,
     blocks_as_parents,
     entered,
+    entered_blocks,
+    inherited_in_force,
     likely_blocks,
     not_opted_out,
     open_blocks,
@@ -103,13 +105,16 @@ def inside(block: Block) -> Iterator[None]:
     """Fences this thread's or task's writes to the store, and the process's unclaimed ones. `settle` it afterwards."""
     if block.fence:
         _wrap_standard_library()
+    entry = None
     try:
-        entered.set((*entered.get(), block))
+        entry = entered.set((*entered.get(), block))
         if block.fence:
             open_blocks[block] = None
         yield
     except BaseException as error:
         block.end(error)
+        if isinstance(error, GeneratorExit):
+            block.dropped_entry = entry
         raise
     else:
         block.end(None)
@@ -173,12 +178,16 @@ def borrowed_clock() -> JobClock | None:
 
 
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
-    """The writes under way that have borrowed this lease's fence, as keys of `borrowing_writes`."""
+    """The writes under way that have borrowed this lease's fence, as keys of `borrowing_writes`.
+
+    Not those that wait for any block's release, since that may be waiting for a write that waits for this one.
+    """
     scope = _scope(checkout)
     return {
         write
         for write, fences in borrowing_writes.copy().items()
-        if any(isinstance(it, _Borrowed) and (it.key, it.scope) == (key, scope) and not it.is_waiting for it in fences)
+        if any(isinstance(it, _Borrowed) and (it.key, it.scope) == (key, scope) for it in fences)
+        and not any(isinstance(it, _Borrowed) and it.is_waiting for it in fences)
     }
 
 
@@ -188,12 +197,12 @@ def _scope(checkout: Checkout) -> object:
 
 def _entered_blocks(checkout: Checkout) -> list[Block]:
     scope = _scope(checkout)
-    return [block for block in entered.get() if block.scope == scope and block.applies]
+    return [block for block in entered_blocks() if block.scope == scope]
 
 
 def parent_leases(checkout: Checkout) -> list[ParentLease]:
     """Outermost first."""
-    return without_opted_out([*inherited_leases(leases_folder(checkout)), *origin.get().parents])
+    return [*inherited_in_force(inherited_leases(leases_folder(checkout))), *without_opted_out(origin.get().parents)]
 
 
 def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:

@@ -7,7 +7,9 @@ That happens when the process first takes a lease. The wrappers pass on nothing 
 import os
 import sys
 import threading
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from contextvars import Context
 from functools import partial
 from typing import Any, Final
 
@@ -17,6 +19,7 @@ from bucketlog.leases.blocks import (
     entered,
     likely_blocks,
     not_opted_out,
+    opted_out_stores,
     origin,
     own_blocks,
     possible_blocks,
@@ -50,7 +53,10 @@ def wrap_standard_library() -> None:
     _wrap(Future, "add_done_callback", _add_callback)
     _wrap(multiprocessing.pool.Pool, "__init__", partial(_make_pool, 1))
     for method in _POOL_METHODS:
-        _wrap(multiprocessing.pool.Pool, method, _submit_with_callbacks if method.endswith("_async") else _submit)
+        submit: Function = _submit_with_callbacks if method.endswith("_async") else _submit
+        if "map" in method:
+            submit = partial(_map, _drawn_later if method.startswith("imap") else _drawn_now, submit)
+        _wrap(multiprocessing.pool.Pool, method, submit)
     _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
     with _wrapping:
         wrap_starters()
@@ -75,10 +81,12 @@ def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any
         entered.set(before[1])
 
 
-def _run_in_worker(parents: list[ParentLease], function: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _run_in_worker(
+    parents: list[ParentLease], opted_out: frozenset[str], function: Function, /, *args: Any, **kwargs: Any
+) -> Any:
     worked_for[:] = parents  # a thread that earlier work started may be given a part of this
     try:
-        return _run_for(Origin(parents=tuple(parents)), function, *args, **kwargs)
+        return _run_for(Origin(parents=tuple(parents), opted_out=opted_out), function, *args, **kwargs)
     finally:
         worked_for.clear()
 
@@ -103,13 +111,13 @@ class _Work:
 
     def __init__(self, function: Function) -> None:
         self._function = function
-        self._origin = origin.get()._replace(certain=tuple(own_blocks()))
+        self._origin = _certain_origin()
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         return _run_for(self._origin, self._function, *args, **kwargs)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _for_worker(self._function, _run_for(self._origin, lambda: blocks_as_parents(possible_blocks())))
+        return _for_worker(self._function, self._origin, possible_blocks)
 
 
 class _Initializer:
@@ -125,14 +133,15 @@ class _Initializer:
         return _run_for(self._origin(), self._function, *args)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _for_worker(self._function, _run_for(self._origin(), lambda: blocks_as_parents(likely_blocks())))
+        return _for_worker(self._function, self._origin(), likely_blocks)
 
     def _origin(self) -> Origin:
         return self._maker._replace(likely=tuple(block for block in self._maker.likely if block.is_open))
 
 
-def _for_worker(function: Function, parents: list[ParentLease]) -> tuple[Any, ...]:
-    return partial, (_run_in_worker, _Arriving(parents), function) if parents else (function,)
+def _for_worker(function: Function, came_from: Origin, borrowed: Function) -> tuple[Any, ...]:
+    parents, opted_out = _run_for(came_from, lambda: (blocks_as_parents(borrowed()), opted_out_stores()))
+    return partial, (_run_in_worker, _Arriving(parents), opted_out, function) if parents or opted_out else (function,)
 
 
 def _has_subinterpreters(pool: object) -> bool:
@@ -148,6 +157,34 @@ def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> A
     elif "func" in kwargs:
         kwargs["func"] = _Work(kwargs["func"])
     return _run_for(Origin(starts_worker=True), original, pool, *args, **kwargs)
+
+
+def _map(draw: Function, submit: Function, original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
+    """The iterable may be a generator, whose code is the caller's."""
+    if own_blocks() or origin.get().parents:
+        if len(args) > 1:
+            args = args[0], draw(args[1]), *args[2:]
+        elif "iterable" in kwargs:
+            kwargs["iterable"] = draw(kwargs["iterable"])
+    return submit(original, pool, *args, **kwargs)
+
+
+def _drawn_now(iterable: Iterable[Any]) -> Iterable[Any]:
+    """As the pool would do."""
+    return iterable if hasattr(iterable, "__len__") else list(iterable)
+
+
+def _drawn_later(iterable: Iterable[Any]) -> Iterator[Any]:
+    """By the pool's thread. In a context of its own, since it may keep a block open between items."""
+    context, end = Context(), object()
+    context.run(origin.set, _certain_origin())
+
+    def draw() -> Iterator[Any]:
+        items = context.run(lambda: iter(iterable))
+        while (item := context.run(next, items, end)) is not end:
+            yield item
+
+    return draw()
 
 
 def _as_callback(function: Any) -> Any:
@@ -177,6 +214,11 @@ def _make_pool(initializer_at: int, original: Function, pool: object, /, *args: 
         origin.reset(token)
 
 
+def _certain_origin() -> Origin:
+    """For one piece of the caller's work."""
+    return origin.get()._replace(certain=tuple(own_blocks()))
+
+
 def _shared_origin() -> Origin:
     """For something that the caller starts, and that may go on to do anyone's work."""
     parents = tuple(parent.as_likely() for parent in without_opted_out(origin.get().parents))
@@ -191,6 +233,8 @@ def _start_thread(original: Function, thread: threading.Thread) -> None:
         def run_for_blocks() -> None:
             vars(thread).pop("run", None)  # which refers to the thread
             origin.set(came_from)
+            if getattr(sys.flags, "thread_inherit_context", False):  # it would count as the blocks' own code
+                entered.set(())
             run()
 
         thread.run = run_for_blocks  # type: ignore[method-assign]

@@ -12,12 +12,12 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, wraps
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.ancestry import inherited_leases, note_program
-from bucketlog.leases.blocks import blocks_as_parents, likely_blocks, own_blocks, without_opted_out
+from bucketlog.leases.blocks import blocks_as_parents, inherited_in_force, likely_blocks, own_blocks
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 
 Function = Callable[..., Any]
@@ -42,7 +42,7 @@ def leases_to_give(given: str | bytes | None = None) -> list[ParentLease] | None
         inherited = inherited_leases() if given is None else decode_parents(os.fsdecode(given))
     except LeaseLost:
         return None  # the value is damaged, which refuses all of the program's writes
-    leases = [*without_opted_out(inherited), *blocks_as_parents(likely_blocks())]
+    leases = [*inherited_in_force(inherited), *blocks_as_parents(likely_blocks())]
     is_missing = given is None and any(it.is_block for it in inherited)
     return leases if leases != inherited or is_missing else None
 
@@ -99,6 +99,12 @@ def _namespaces() -> Iterator[dict[str, Any]]:
         # Pools start their helpers through `_posixsubprocess`, and those serve every block.
         if issubclass(type(module), ModuleType) and name not in ("posix", "_posixsubprocess"):
             yield object.__getattribute__(module, "__dict__")  # which does not load a lazy module
+    # In a spawned process that module is a copy of the main script's names, and its functions use the original.
+    for value in list(getattr(sys.modules.get("__mp_main__"), "__dict__", {}).values()):
+        for member in list(vars(value).values()) if issubclass(type(value), type) else [value]:
+            if type(member) is FunctionType and member.__globals__.get("__name__") == "__mp_main__":
+                yield member.__globals__
+                return
 
 
 def _fork_exec(original: Function, /, *args: Any) -> Any:
