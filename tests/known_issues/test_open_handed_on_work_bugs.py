@@ -1,7 +1,9 @@
 """Open bugs in how a lease's block fences the work that it hands on."""
 
 import sys
+import textwrap
 
+import pytest
 from open_bugs import expect, open_bug
 
 import bucketlog
@@ -21,3 +23,135 @@ def test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced(cli):
     assert b"LeaseLost" in errors
     with bucketlog.open(cli.folder, max_staleness=0) as db:
         expect(not db.get("k").exists, "it saved a write after the lease was lost")
+
+
+# Each program tries to put `k`, and prints how that ended.
+PROGRAM = """
+import asyncio, contextlib, multiprocessing.pool, os, subprocess, sys, threading, bucketlog, bucketlog.aio
+
+def put(_=None):
+    try:
+        with bucketlog.open() as db:
+            db.put("k", 1)
+        print("saved", flush=True)
+    except bucketlog.LeaseLost:
+        print("refused", flush=True)
+
+if sys.argv[1:] == ["put"]:
+    put()
+elif __name__ == "__main__":
+    db = bucketlog.open()
+"""
+CLEARED_VARIABLE = """
+with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
+    db.break_lease("x")
+    os.system(f"exec env -u BUCKETLOG_FENCES {sys.executable} program.py put")
+"""
+TASK_AFTER_A_BREAK = """
+async def items(db, closed):
+    try:
+        async with db.lease("x"):
+            yield
+    finally:
+        closed.set()
+
+async def later():
+    put()
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        async for _ in items(db, closed := asyncio.Event()):
+            break
+        await closed.wait()
+        await asyncio.create_task(later())
+
+asyncio.run(main())
+"""
+UNFENCED_THREAD = """
+if sys.argv[1:]:
+    sys.stdin.read()
+    with db.unfenced():
+        (thread := threading.Thread(target=put)).start()
+        thread.join()
+else:
+    with contextlib.suppress(ValueError), db.lease("x"):
+        child = subprocess.Popen([sys.executable, "program.py", "child"], stdin=subprocess.PIPE)
+        raise ValueError
+    child.communicate()
+"""
+BOUND_EARLY = """
+with multiprocessing.get_context("spawn").Pool(1) as pool:
+    run = pool.map
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
+        db.break_lease("x")
+        run(put, [1])
+"""
+INNER_LOSS = """
+ended = threading.Event()
+with contextlib.suppress(bucketlog.LeaseLost), db.lease("outer"):
+    (thread := threading.Thread(target=lambda: put(ended.wait()))).start()
+    with db.lease("inner"):
+        db.break_lease("inner")
+ended.set()
+thread.join()
+"""
+FAKED_SYSTEM = """
+os.system = lambda command: print("unchanged" if command == "make" else "changed")
+with db.lease("x"):
+    os.system("make")
+"""
+REUSED_WORKERS = """
+import joblib
+with contextlib.suppress(ValueError), db.lease("first"):
+    joblib.Parallel(2)(joblib.delayed(abs)(n) for n in range(2))
+    raise ValueError
+with db.lease("second"):
+    joblib.Parallel(2)([joblib.delayed(put)()])
+"""
+
+
+@pytest.fixture
+def outcome(cli):
+    def run(main, right, wrong):
+        (cli.folder / "program.py").write_text(PROGRAM + textwrap.indent(main, "    "))
+        printed, errors = cli.start("program.py", command=[sys.executable]).communicate(timeout=200)
+        assert printed.decode().strip() in (right, wrong), errors
+        expect(printed.decode().strip() == right, f"it was {wrong}")
+
+    return run
+
+
+@open_bug("handed-03")
+def test_a_program_of_os_system_that_clears_the_variable_is_fenced(outcome):
+    outcome(CLEARED_VARIABLE, right="refused", wrong="saved")
+
+
+@open_bug("handed-04")
+def test_a_task_that_starts_after_a_break_out_of_a_generator_with_a_lease_can_write(outcome):
+    outcome(TASK_AFTER_A_BREAK, right="saved", wrong="refused")
+
+
+@open_bug("handed-05")
+def test_a_thread_that_a_blocks_program_starts_unfenced_can_write(outcome):
+    outcome(UNFENCED_THREAD, right="saved", wrong="refused")
+
+
+@open_bug("handed-06")
+def test_a_pools_method_that_was_looked_up_before_the_first_lease_fences_its_work(outcome):
+    outcome(BOUND_EARLY, right="refused", wrong="saved")
+
+
+@open_bug("handed-07")
+def test_an_inner_leases_loss_lets_go_of_the_outer_blocks_thread(outcome):
+    outcome(INNER_LOSS, right="saved", wrong="refused")
+
+
+@open_bug("handed-08")
+def test_a_faked_os_system_gets_the_command_as_given(outcome):
+    outcome(FAKED_SYSTEM, right="unchanged", wrong="changed")
+
+
+@open_bug("handed-11")
+def test_joblibs_workers_can_write_after_an_earlier_block_has_raised(outcome):
+    pytest.importorskip("joblib")
+    outcome(REUSED_WORKERS, right="saved", wrong="refused")
