@@ -7,7 +7,7 @@ from decimal import Decimal
 import pytest
 from job_world import Starts, outcomes, start_runner, until
 
-from bucketlog import Conflict, DiskError, JobDefinition
+from bucketlog import Conflict, DiskError, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs import holds
 from bucketlog.jobs.board import Board
@@ -359,3 +359,32 @@ async def test_a_runner_whose_disk_is_full_stops_only_the_job_that_is_cancelled(
     await asyncio.sleep(60)
     assert [outcomes(await db.jobs.show(id)) for id in "xy"] == [["lost"], ["running"]]
     assert (await db.jobs.retry("x")).state == "pending"
+
+
+@virtual
+async def test_cancelled_code_that_runs_on_keeps_its_turn_after_its_lease_has_lapsed(world):
+    spans, refusals = [], []
+
+    async def stubborn(job):
+        spans.append(span := [true_time()])
+        while job.id == "x" and true_time() < span[0] + 200:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+        try:
+            await holder.db.put(job.id, 1)
+        except LeaseLost:
+            refusals.append(job.id)
+        span.append(true_time())
+
+    db, jobs = await director(world), {"job": JobDefinition(function=stubborn, limit=1)}
+    holder = await start_runner(world, "holder", jobs, ttl=10, concurrency=2)
+    await db.commit(submit=[{"name": "job", "id": id} for id in "xy"])
+    await until(lambda: spans)
+    await db.jobs.cancel("x")
+    await asyncio.sleep(15)
+    fault = world.bucket.inject("outage")
+    await asyncio.sleep(30)
+    world.bucket.heal(fault)
+    assert (await db.jobs.wait("y", 300)).state == "done"
+    assert spans[0][-1] > spans[0][0] and spans[0][-1] <= spans[1][0]
+    assert (refusals, outcomes(await db.jobs.show("x"))) == (["x"], ["cancelled"])

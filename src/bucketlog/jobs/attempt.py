@@ -327,7 +327,9 @@ class LiveAttempt:
                 self._marking = self._checkout.in_background(mark.keep_until(lambda: asyncio.wait([straggler])))
                 break
             await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
-            if custody.lease.is_lost and not await _race(custody.regain(), straggler, until=runner.stopping):
+            if custody.lease.is_lost and not await _race(
+                custody.regain(even_if_cancelled=True), straggler, until=runner.stopping
+            ):
                 break
         if straggler and straggler.done() and not self._marking:
             self._ending.straggler = None

@@ -107,9 +107,12 @@ class Custody:
         if not await self.regain():
             raise Conflict(f"The job {self.id!r} is no longer waiting.")
 
-    async def regain(self) -> bool:
-        """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else."""
-        return await self._persist(self._try_to_regain, also=Conflict)
+    async def regain(self, even_if_cancelled: bool = False) -> bool:
+        """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else.
+
+        Once its tenure has ended, so that its code can save nothing, it may keep a job `even_if_cancelled`.
+        """
+        return await self._persist(lambda: self._try_to_regain(even_if_cancelled), also=Conflict)
 
     async def close(
         self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]], has_result: bool = False
@@ -182,10 +185,10 @@ class Custody:
         else:
             await self._checkout.commit(request)
 
-    async def _try_to_regain(self) -> bool:
+    async def _try_to_regain(self, even_if_cancelled: bool) -> bool:
         await self._checkout.sync()
         job = await self._read()
-        if job is None or job.stored.state == "cancelled":
+        if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
             return False
         entry, changes = job.entry, dict[bytes, bytes | None]()
         if entry.claim is None:
