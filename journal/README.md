@@ -462,3 +462,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [handed-09](bug-handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
 | [handed-10](bug-handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
 | [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | open |
+| [third-01](bug-third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
+| [third-02](bug-third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |

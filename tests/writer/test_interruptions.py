@@ -623,3 +623,43 @@ def test_a_write_that_a_stopped_loop_has_left_is_settled_before_the_next(url, tm
         [id] = write_ids(ended.value)
         blocking.put("k", "stopped")
         assert any(frame.decision_on(bytes.fromhex(id)) for frame in checkout_of(blocking._inner).health.head.frames)
+
+
+@pytest.mark.parametrize("was_interrupted", [False, True])
+def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_given_out(
+    url, tmp_path, monkeypatch, was_interrupted
+):
+    async def stop_as_it_is_sent(*arguments, swap=Replica.swap):
+        if asyncio.get_running_loop() is loop:
+            sends.append(True)
+            if was_interrupted:
+                loop.call_soon(signal.raise_signal, signal.SIGINT)
+            elif len(sends) < 6:
+                loop.stop()
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+        return await swap(*arguments)
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            return await db.put("k", "running")
+
+    bucketlog.init(url, tmp_path)
+    with asyncio.Runner() as runner, bucketlog.open(tmp_path, max_staleness=0) as blocking:
+        loop, sends, ids = runner.get_loop(), [], set()
+        monkeypatch.setattr(Replica, "swap", stop_as_it_is_sent)
+        writing = loop.create_task(main())
+        while not writing.done():
+            try:
+                loop.run_until_complete(writing)
+            except KeyboardInterrupt as error:
+                [id] = write_ids(error)
+                assert not blocking.outcome(id).saved
+                monkeypatch.undo()
+            except RuntimeError:  # the loop was stopped
+                ids |= {write.id for each in doubts._locking for write in each.writes}
+                blocking.put("other", 1)
+            except Unavailable:
+                assert was_interrupted
+        assert len(ids) <= 2  # a third would mean that it was cancelled again
+        assert blocking.get("k").value == (None if was_interrupted else "running")

@@ -266,8 +266,11 @@ class Committer:
     ) -> Decision:
         tuning, preparations = self._env.tuning, 0
         is_large = self._is_large(request) or bool(untouched)
-        is_first, patched = True, PatchedAhead(tuning)
+        is_first, was_cancelled, patched = True, False, PatchedAhead(tuning)
+        write: Write | None = None
         while True:
+            if write and write.is_named:
+                raise Unavailable("Nothing was written. The write was interrupted, and has been settled since.")
             try:
                 if is_large or request.writes.size() >= tuning.attachment_bytes:
                     synced = await self._synced(timeout_s)
@@ -277,6 +280,7 @@ class Committer:
                     write = self._write(*await self._attach(request, request.writes, at), fences)
                 else:
                     write = Write(request, fences, self._replica.requests.count)
+                write.has_outlived_a_cancel = was_cancelled
                 attachment, large = write.request.attachment if write.request else "", write.large
                 try:
                     decision = await self._decide(write, timeout_s)
@@ -299,6 +303,7 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
+            was_cancelled |= decision.verdict is Verdict.CANCELLED
             if decision.verdict is Verdict.TOO_COSTLY and not is_large:
                 is_large = True
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:

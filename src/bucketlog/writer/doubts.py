@@ -146,7 +146,10 @@ def write_ids(error: BaseException) -> list[str]:
         return [error.id] if isinstance(error, OutcomeUnknown) else []
     if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
         loops = passed_through(error)
-        name_in(error, (it for each in _all_locking() for it in each.writes if it.result.get_loop() in loops))
+        left = [it for each in _all_locking() for it in each.writes if it.result.get_loop() in loops]
+        name_in(error, left)
+        for write in filter(_may_be_saved, left):
+            write.is_named = True
     ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
     if isinstance(error, BaseExceptionGroup):
         ids += [id for member in error.exceptions for id in write_ids(member)]
@@ -238,10 +241,11 @@ class _UnderWay:
     def standing_still(self) -> list[bytes]:
         """What this process's other databases of the checkout have sent from a loop that is interrupted or has stopped.
 
-        A write that is cancelled in vain is sent again.
+        A write that is cancelled in vain is sent again, and then left alone, or it could starve.
         """
         twins = [each for each in _all_locking() if each is not self and each._name == self._name]
-        loops = ((write.id, write.result.get_loop()) for each in twins for write in each.writes)
+        writes = (it for each in twins for it in each.writes if it.is_named or not it.has_outlived_a_cancel)
+        loops = ((write.id, write.result.get_loop()) for write in writes)
         return [id for id, loop in loops if id and (loop is interrupted_loop() or not loop.is_running())]
 
     def note(self, write: Write, id: bytes) -> None:

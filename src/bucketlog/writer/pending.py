@@ -59,6 +59,8 @@ class Write(WriteState, Errand):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
+        self.is_named = False  # its caller has its id, so it may not be sent under another
+        self.has_outlived_a_cancel = False  # so its task goes on, though its loop may often stand still
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
