@@ -464,3 +464,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | open |
 | [third-01](bug-third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
 | [third-02](bug-third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |
+| [third-03](bug-third-03-read-only-outcome-at-a-new-address.md) | a read-only `outcome` fails once the server has a new address | fixed |

@@ -3,6 +3,7 @@
 import pytest
 from lease_stage import take
 from places import FAR, HOME, contents, start_at
+from upkeep_helpers import head_of
 
 from bucketlog import NotLive
 from bucketlog_lab.simulation import true_time, virtual
@@ -71,3 +72,16 @@ async def test_another_name_for_the_server_takes_writes(first):
             await b.run(b.db.put("k", 1))
             assert true_time() - began_at < limit_s
             await b.run(b.db.close())
+
+
+@pytest.mark.parametrize("is_like_minio", [False, True])
+@virtual
+async def test_keys_that_only_read_learn_an_outcome_under_another_name_for_the_server(is_like_minio):
+    with World() as world:
+        world.bucket.is_like_minio = is_like_minio
+        a = await with_second_endpoint(world, lambda objects: objects)
+        await a.run(a.db.put("k", 2))
+        id = head_of(world).frames[-1].ids()[-1].hex()
+        world.bucket.inject("denied", "PUT")
+        b = await start_at(world, "b", HOME, FAR)
+        assert (await b.run(b.db.outcome(id))).saved

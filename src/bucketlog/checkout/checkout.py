@@ -27,6 +27,7 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
+from bucketlog.replica.clones import CloneUntested
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.residence import require_format
@@ -436,7 +437,8 @@ class Checkout:
         try:
             await self.require_home()  # a copy cannot tell
         except Unavailable as error:
-            raise OutcomeUnknown(str(self.client.unavailable("read the log")), id.hex()) from error
+            if not isinstance(error.__cause__, CloneUntested):
+                raise OutcomeUnknown(str(self.client.unavailable("read the log")), id.hex()) from error
         if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
             with suppress(Unavailable):
                 await self._access.require()

@@ -10,6 +10,10 @@ from bucketlog.protocol import names
 _ANSWER_WAIT_S = 3.0
 
 
+class CloneUntested(Unavailable):
+    """The keys may not write. So the test is put off, and only reading can go on."""
+
+
 async def is_another_server(client: BucketClient, endpoint: str) -> bool | None:
     """Whether the same store is at that endpoint, and lacks an object just made here. None if it does not answer.
 
@@ -25,7 +29,10 @@ async def is_another_server(client: BucketClient, endpoint: str) -> bool | None:
         if anchor is None or anchor != await client.listed(names.ANCHOR):
             return None
         key = f"{names.PROBES}{client.env.random.randbytes(12).hex()}"
-        await client.create(key, b"bucketlog: this shows whether two endpoints lead to one server\n")
+        try:
+            await client.create(key, b"bucketlog: this shows whether two endpoints lead to one server\n")
+        except Unavailable as error:
+            raise (CloneUntested if client.was_denied else Unavailable)(error.problem, advice=error.advice) from error
         is_missing = await other.listed(key) is None
         with suppress(Unavailable):  # collection would
             await client.delete([key])

@@ -30,6 +30,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
 from bucketlog.protocol.write_state import in_doubt
+from bucketlog.replica.clones import CloneUntested
 from bucketlog.replica.log import Log
 from bucketlog.replica.spares import Unsecured
 from bucketlog.tasks import retrieve_failure, stop
@@ -157,7 +158,7 @@ class Committer:
             try:
                 await replica.residence.examine(head.index)
                 await replica.spares.before_swap(head, replica.known.etag if replica.known.head is head else "")
-            except (NotLive, Unsecured) as error:
+            except (NotLive, CloneUntested, Unsecured) as error:
                 if isinstance(error, Unsecured) and not self._client.was_denied:
                     raise
 
