@@ -465,3 +465,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-01](bug-third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
 | [third-02](bug-third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |
 | [third-03](bug-third-03-read-only-outcome-at-a-new-address.md) | a read-only `outcome` fails once the server has a new address | fixed |
+| [closing-01](bug-closing-01-writes-after-a-timed-out-thread.md) | a program cannot write once `db.work` has left a timed-out thread | fixed |
+| [closing-02](bug-closing-02-generator-from-a-thread.md) | a generator that a block's thread gives to a pool is not fenced | fixed |
+| [third-04](bug-third-04-cancel-then-blocking-write.md) | a cancelled async put lands on its canceller's blocking put | fixed |
+| [third-05](bug-third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |

@@ -8,9 +8,10 @@ Showed: Beside a coroutine that made a blocking write every 20 ms, an async writ
 
 Cause: The fix of fences-07 had every blocking write on a loop's thread cancel that loop's writes.
 
-Fix: Only a signal's handler does: one that Python has called with the interrupted frame, or a callback outside any
-task.
+Fix: A write is cancelled so only once: see third-01. Cancelling only from a signal's handler was tried first, and
+caused third-04 and third-05.
 
-Cost: A blocking call inside a coroutine looks at its own stack.
+Cost: In such a program an async write is sent twice.
 
-Test: `test_a_coroutines_blocking_write_leaves_the_async_ones_alone`, in `tests/writer/test_interruptions.py`.
+Test: `test_a_coroutines_blocking_writes_settle_an_async_one_and_do_not_starve_it`, in
+`tests/writer/test_interruptions.py`.

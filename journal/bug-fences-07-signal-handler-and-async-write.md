@@ -8,13 +8,10 @@ Showed: An async write that a signal interrupted could land after the handler's 
 
 Cause: `writer/order.py` knew only of an interrupted blocking call.
 
-Fix: A handler's blocking write first settles the writes that its thread's event loop has sent to the same checkout. One
-that is cancelled so, and whose task goes on, is sent again. Doing that for every blocking write starved them: see
-dates-04.
+Fix: A blocking write first settles the writes that its thread's event loop has sent to the same checkout. One that is
+cancelled so, and whose task goes on, is sent again. See third-01 for the limit.
 
-Cost: Such a handler's write takes a round more.
-
-Later: A tester found a case that this fix missed: dates-07.
+Cost: Such a blocking write takes a round more.
 
 Test: `test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted`, in
 `tests/writer/test_interruptions.py`.

@@ -16,3 +16,6 @@ Cost: None known.
 
 Test: `caller_of_a_dropped_generator` and `task_of_a_dropped_generator` in `tests/leases/test_wrapped_library.py`. What
 remains is in `tests/known_issues/test_open_handed_on_work_bugs.py`.
+
+A later tester, a model, found that the caller's own first write is refused too if nothing is awaited before it
+(closing-03).

@@ -177,6 +177,12 @@ def generator_given_to_imap(db):
     return pool
 
 
+def generator_given_by_a_thread(db):
+    pool = multiprocessing.pool.ThreadPool(1)
+    with lost_block(db):
+        threading.Thread(target=lambda: pool.map(bool, map(write, range(1)))).start()
+
+
 def unfenced_pool_in_a_program(db, method="fork", work="write"):
     with suppress(ValueError), db.lease("x"):
         program = subprocess.Popen([sys.executable, __file__, "feed_an_unfenced_pool", method, work])

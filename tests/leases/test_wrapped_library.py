@@ -86,6 +86,7 @@ def saves(url, tmp_path, monkeypatch):
         "spawned_by_a_thread",
         "system_in_a_spawned_worker",
         "generator_given_to_map",
+        "generator_given_by_a_thread",
         "generator_given_to_imap",
         "lease_inside_unfenced",
         "task_of_a_dropped_generator",

@@ -151,13 +151,18 @@ def test_a_full_disk_costs_no_right_answer(world, free_bytes):
 
 @large_only
 @pytest.mark.parametrize("loss", ["head deleted", "head garbled", "head emptied", "everything deleted"])
-def test_recover_keeps_what_a_checkout_holds(world, loss):
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_recover_keeps_what_a_checkout_holds(world, loss, has_spare):
     world.run("a", "import", "-", stdin=lines_of(15_000))
     world.run("behind", "join", world.url)
     world.run("a", "put", "k", 1)
     world.run("ahead", "join", world.url)
+    before = objects(world)
     world.run("ahead", "put", "left out", 1)
-    truth, head = world.run("a", "export", "--offline").stdout, f"{world.url}/head"
+    for key in objects(world).keys() - before.keys() if not has_spare else ():
+        world.store.delete(key)
+    is_kept = has_spare and loss != "everything deleted"
+    truth, head = world.run("ahead" if is_kept else "a", "export", "--offline").stdout, f"{world.url}/head"
     for key in {"head deleted": [head], "everything deleted": objects(world)}.get(loss, []):
         world.store.delete(key)
     if loss in ("head garbled", "head emptied"):
@@ -169,9 +174,12 @@ def test_recover_keeps_what_a_checkout_holds(world, loss):
     world.run("a", "recover", "--yes")
     world.run("new", "join", world.url)
     assert {world.run(name, "export").stdout for name in ("a", "behind", "new")} == {truth}
-    world.run("ahead", "get", "k", code=10)
-    assert world.one("ahead", "status", code=10)["state"] == "diverged"
-    world.run("ahead", "get", "left out", "--offline", code=10)
+    if is_kept:
+        assert world.run("ahead", "export").stdout == truth
+    else:
+        world.run("ahead", "get", "k", code=10)
+        assert world.one("ahead", "status", code=10)["state"] == "diverged"
+        world.run("ahead", "get", "left out", "--offline", code=10)
     assert "left out" in str(world.run("ahead", "export", "--offline").stdout)
     assert world.one("behind", "put", "k", 2, "--if-version", 2)["commit"] > 10**9
     world.run("new", "verify", "--bucket")

@@ -567,27 +567,41 @@ async def test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_help
         assert [(await db.outcome(id)).saved for id in write_ids(timed_out.value)] == [True]
 
 
-def test_a_coroutines_blocking_write_leaves_the_async_ones_alone(url, tmp_path, monkeypatch):
+@pytest.mark.parametrize("cancels", [False, True])
+def test_a_coroutines_blocking_writes_settle_an_async_one_and_do_not_starve_it(url, tmp_path, monkeypatch, cancels):
     swap, is_sent, has_written = Replica.swap, asyncio.Event(), asyncio.Event()
 
-    async def hold_the_first(*arguments):
-        if not is_sent.is_set():
+    async def hold_until_it_has_written(*arguments):
+        if threading.current_thread() is threading.main_thread():
             is_sent.set()
             await has_written.wait()
+            has_written.clear()
         return await swap(*arguments)
+
+    def write_each_local(one=1, two=2):
+        for name, value in locals().items():
+            blocking.put(name, repr(value))
 
     async def main():
         async with aio.open(tmp_path) as db:
-            writing = asyncio.create_task(db.put("async", 1))
-            await is_sent.wait()
-            blocking.put("blocking", 1)
-            assert checkout_of(blocking._inner).position.round == 1
-            has_written.set()
-            await writing
+            writing, ids = asyncio.create_task(db.put("async", 1)), []
+            writing.add_done_callback(lambda _: is_sent.set())
+            while await is_sent.wait() and not writing.done():
+                is_sent.clear()
+                ids += {write.id for each in doubts._locking for write in each.writes} - {*ids}
+                if cancels:
+                    writing.cancel()
+                write_each_local()
+                frames = checkout_of(blocking._inner).health.head.frames
+                assert any(frame.decision_on(ids[0]) for frame in frames) and len(ids) <= 2
+                if cancels or len(frames) > 10:
+                    monkeypatch.undo()
+                has_written.set()
+            assert cancels or writing.result()
 
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as blocking:
-        monkeypatch.setattr(Replica, "swap", hold_the_first)
+        monkeypatch.setattr(Replica, "swap", hold_until_it_has_written)
         asyncio.run(main())
 
 

@@ -12,7 +12,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Final, NamedTuple, TypeVar
 
 from msgspec import Struct, field
@@ -169,10 +169,7 @@ class LiveAttempt:
     def abandon(self) -> None:
         """A thread that is still running stays fenced, and is not waited for. Its mark outlasts the runner."""
         if straggler := self._ending.straggler:
-            if self._marking:
-                self._marking.add_done_callback(lambda _: straggler.cancel())
-            else:
-                straggler.cancel()
+            straggler.cancel()  # which closes its block, or the whole process would borrow its fence
 
     def _end(self, _: object = None) -> None:
         self.phase = Phase.ENDED
@@ -324,7 +321,7 @@ class LiveAttempt:
         while straggler and not (straggler.done() or runner.control.is_stopping or self._stopped_as == "lost"):
             mark = StragglerMark(self._checkout, self.id, runner.ttl_s)
             if not self._may_be_overlapped() and await _race(mark.take(), until=runner.stopping):
-                self._marking = self._checkout.in_background(mark.keep_until(lambda: asyncio.wait([straggler])))
+                self._marking = self._checkout.in_background(mark.keep_until(partial(self._wait_for_code, straggler)))
                 break
             await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
             if custody.lease.is_lost and not await _race(
@@ -333,6 +330,11 @@ class LiveAttempt:
                 break
         if straggler and straggler.done() and not self._marking:
             self._ending.straggler = None
+
+    async def _wait_for_code(self, straggler: asyncio.Task[None]) -> None:
+        await asyncio.wait([straggler])
+        if self._ending.thread_ended:
+            await self._ending.thread_ended.wait()
 
     def _may_be_overlapped(self) -> bool:
         with self._checkout.noting_damage():

@@ -55,6 +55,7 @@ class Ending(Struct):
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
+    thread_ended: asyncio.Event | None = None  # if it has a thread, which may outlive that task
     block: Block | None = None  # of a callable
 
     def settle(self, was_held: bool) -> None:
@@ -175,11 +176,11 @@ class Executor:
                         result = function(job)
                     else:
                         try:
-                            working = in_thread(lambda: self._call_plainly(function, job))
+                            working = in_thread(lambda: self._call_plainly(function, job), on_end := asyncio.Event())
                         except RuntimeError as error:
                             unstarted = CannotStart(f"It needs a thread: {error}.")
                             return
-                        is_in_thread = True
+                        is_in_thread, ending.thread_ended = True, on_end
                         result = await working
                         is_in_thread = False
                         if tenure.has_ended:

@@ -7,14 +7,19 @@ from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
+from bucketlog.tasks import call_on
 from bucketlog.threads import start_daemon
 
 T = TypeVar("T")
 
 
-def in_thread(work: Callable[[], T]) -> asyncio.Future[T]:
+def in_thread(work: Callable[[], T], ended: asyncio.Event | None = None) -> asyncio.Future[T]:
+    """`ended` is set even if the future has been cancelled."""
     future: Future[T] = Future()
     future.set_running_or_notify_cancel()
+    if ended:
+        loop, set_ended = asyncio.get_running_loop(), ended.set
+        future.add_done_callback(lambda _: call_on(loop, set_ended))
 
     def run() -> None:
         try:

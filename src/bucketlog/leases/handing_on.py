@@ -161,7 +161,7 @@ def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> A
 
 def _map(draw: Function, submit: Function, original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
     """The iterable may be a generator, whose code is the caller's."""
-    if own_blocks() or origin.get().parents:
+    if own_blocks() or likely_blocks() or origin.get().parents:
         if len(args) > 1:
             args = args[0], draw(args[1]), *args[2:]
         elif "iterable" in kwargs:

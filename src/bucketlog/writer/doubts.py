@@ -18,7 +18,7 @@ from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
-from bucketlog.writer.order import interrupted_loop
+from bucketlog.writer.order import blocked_loop
 from bucketlog.writer.pending import Write
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
@@ -239,14 +239,19 @@ class _UnderWay:
         return list(self._slots)
 
     def standing_still(self) -> list[bytes]:
-        """What this process's other databases of the checkout have sent from a loop that is interrupted or has stopped.
+        """What this process's other databases of the checkout have sent from a loop that is blocked or has stopped.
 
         A write that is cancelled in vain is sent again, and then left alone, or it could starve.
         """
         twins = [each for each in _all_locking() if each is not self and each._name == self._name]
-        writes = (it for each in twins for it in each.writes if it.is_named or not it.has_outlived_a_cancel)
+        writes = (
+            it
+            for each in twins
+            for it in each.writes
+            if it.is_named or it.result.cancelled() or not it.has_outlived_a_cancel
+        )
         loops = ((write.id, write.result.get_loop()) for write in writes)
-        return [id for id, loop in loops if id and (loop is interrupted_loop() or not loop.is_running())]
+        return [id for id, loop in loops if id and (loop is blocked_loop() or not loop.is_running())]
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:

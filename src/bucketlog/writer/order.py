@@ -1,15 +1,11 @@
 """Keeps a write behind one that its caller has interrupted, though that one has not yet heard so."""
 
 import asyncio
-import inspect
-import sys
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from pathlib import Path
-from traceback import walk_stack
-from types import FrameType
 from typing import Final
 
 from bucketlog.bucket.client import BucketClient
@@ -32,18 +28,18 @@ class BlockingCall:
         self._interrupted: BlockingCall | None = None
         self._writing: list[Path] = []  # to these checkouts
         self._held: set[Path] = set()
-        self._interrupted_loop: asyncio.AbstractEventLoop | None = None
+        self._blocked_loop: asyncio.AbstractEventLoop | None = None
 
     @contextmanager
     def waited_for(self) -> Iterator[None]:
         outer, self._thread = _call.get(), threading.get_ident()
         self._interrupted = outer if outer and outer._thread == self._thread else None
-        self._interrupted_loop = _loop_under_handler()
+        self._blocked_loop = asyncio._get_running_loop()
         try:
             _call.set(self)
             yield
         finally:
-            self._thread = self._interrupted = self.task = self._interrupted_loop = None
+            self._thread = self._interrupted = self.task = self._blocked_loop = None
             _call.set(outer)
 
     def _hold_interrupted(self, folder: Path) -> list["BlockingCall"]:
@@ -59,23 +55,9 @@ class BlockingCall:
 _call: ContextVar[BlockingCall | None] = ContextVar("bucketlog_blocking_call", default=None)
 
 
-def interrupted_loop() -> asyncio.AbstractEventLoop | None:
-    """The loop that stands still until this call returns, if a signal's handler may be about to cancel its tasks."""
-    return call._interrupted_loop if (call := _call.get()) else None
-
-
-def _loop_under_handler() -> asyncio.AbstractEventLoop | None:
-    """The loop runs its own handlers outside any task. Python gives any other the frame that it has interrupted."""
-    if (loop := asyncio._get_running_loop()) is None or threading.current_thread() is not threading.main_thread():
-        return None
-    frames = (frame for frame, _ in walk_stack(sys._getframe()))
-    return loop if asyncio.current_task() is None or any(map(_was_given_its_caller, frames)) else None
-
-
-def _was_given_its_caller(frame: FrameType) -> bool:
-    names, rest, _, values = inspect.getargvalues(frame)
-    arguments = [*map(values.get, names), *(given if rest and isinstance(given := values.get(rest), tuple) else ())]
-    return frame.f_back is not None and any(argument is frame.f_back for argument in arguments)
+def blocked_loop() -> asyncio.AbstractEventLoop | None:
+    """The loop that stands still until this call returns. Its tasks may be cancelled before they run again."""
+    return call._blocked_loop if (call := _call.get()) else None
 
 
 async def behind_interrupted(client: BucketClient, folder: Path, timeout_s: float) -> None:
