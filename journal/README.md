@@ -469,3 +469,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [closing-02](bug-closing-02-generator-from-a-thread.md) | a generator that a block's thread gives to a pool is not fenced | fixed |
 | [third-04](bug-third-04-cancel-then-blocking-write.md) | a cancelled async put lands on its canceller's blocking put | fixed |
 | [third-05](bug-third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
+| [third-06](bug-third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |

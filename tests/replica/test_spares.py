@@ -289,3 +289,18 @@ async def test_a_spare_that_takes_longer_than_a_small_request_gets_through(world
 
     a.bucket.put = slowly
     assert (await a.run(a.db.put("k", Random(0).randbytes(15_000).hex()))).commit == 1
+
+
+@pytest.mark.parametrize("outage_s", range(30, 62, 4))
+@virtual
+async def test_a_spare_that_an_outage_swallowed_holds_up_no_write_for_long(world, outage_s):
+    a = await world.start("a", timeout=300)
+    swapping = world.bucket.inject("hold_reply", "PUT", "head", count=1)
+    first = a.spawn(a.db.put("k", Random(0).randbytes(25_000).hex()))
+    await swapping.reached()
+    world.bucket.inject("hang")
+    swapping.release()
+    await asyncio.sleep(outage_s)
+    world.bucket.heal()
+    async with asyncio.timeout(10):
+        await asyncio.gather(first, a.spawn(a.db.put("small", 1)))

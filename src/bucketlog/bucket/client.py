@@ -187,11 +187,14 @@ class BucketClient:
         coarse, own = self.time(), self.env.wall_time()
         return own if coarse <= own < coarse + 1 else coarse
 
+    def short_timeout_s(self, least_s: float) -> float:
+        longest_s = min(_LONGEST_TIMEOUT_S, 0.8 * self.patience_s)  # a read that waits for a hung one has time left
+        return max(least_s, min(longest_s, 3 * self.latency_s))
+
     async def with_short_timeout(self, least_timeout_s: float, request: Callable[[float], Awaitable[T]]) -> T:
         """One request with a short timeout, which grows while the bucket or the link is slow."""
         began_at = self.env.now()
-        longest_s = min(_LONGEST_TIMEOUT_S, 0.8 * self.patience_s)  # a read that waits for a hung one has time left
-        reply = await request(max(least_timeout_s, min(longest_s, 3 * self.latency_s)))
+        reply = await request(self.short_timeout_s(least_timeout_s))
         self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
         if not isinstance(reply, Unknown):
             self.clock.note_reply()

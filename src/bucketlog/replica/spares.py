@@ -103,6 +103,9 @@ class Spares:
             if not is_absent:
                 if not isinstance(found := await self._get(key), Unknown):
                     return frame.chain in found.body
+                if found.is_timeout:  # in an outage, a long try would hold up every write once it was over
+                    self._put_took_s = min(self._put_took_s, HEAD_TIMEOUT_S)
+                    return found
                 if not found.may_be_missing and await self._is_listed(key, frame):
                     return True
             if isinstance(stored := await self._put(key, [frame]), Stored):
@@ -198,7 +201,7 @@ class Spares:
                 await self._client.delete([key])
 
     def _timeout_s(self) -> float:
-        return max(HEAD_TIMEOUT_S, 3 * self._client.latency_s)
+        return self._client.short_timeout_s(HEAD_TIMEOUT_S)
 
 
 def spares_of_unsealed(head: Head) -> set[str]:
