@@ -22,9 +22,17 @@ Testers and fixers left these, from reading the code unless it says otherwise:
   claim took 13 s to land, over four TTLs, and its runner heard of it ahead of its own copy. A lease needs a recent `head` that
   shows it, so this one had lapsed at once. Regaining it took longer than a TTL too, so the job showed as `lost` for 5 s, and
   then ran once. It is an overload like [extra-03](bug-extra-03-overfull-link.md), and at the default TTL needs a commit of 60 s.
-- An erasure spares each attachment named at or after the oldest one in use, and an import still under way may bring a value back.
-- `recover --to --force`, while only `head` is throttled, may drop the commits in `head` without `--discard`.
-- An async database has no guard against use after a fork.
+- An import still under way may bring an erased value back.
+- Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
+  block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
+- In a forked child, a `log` or a lease from before the fork waits, and does not raise at once.
+- Taking a lease can last two timeouts while PUTs fail.
+- With 4 s added to every request at a TTL of 10 s, a sweeper ended living leases as the bucket healed.
+- `gc` may fail if a kept segment that has an old attachment is missing, and one that begins during a release can be refused.
+- A backup onto an existing one does not notice a lifecycle rule that was added later.
+- Spares may pile up where only short commands run. Two unsealed rounds by 0.2.0 put later spares out of `recover`'s reach.
+- An unreadable AWS config may be taken for an empty one.
+- `test_a_lock_gets_no_reprieve` rests on the phase of the sweeps, and fails on 4 of 30 other seeds.
 - A killed large writer that holds a turn can stall others for up to 20 s.
 - `cron.previous_slot` is wrong for six-field fixed times at a change of clocks, when called directly.
 - `upgrade` may never prove a holder dead while listings take over a third of its TTL.
