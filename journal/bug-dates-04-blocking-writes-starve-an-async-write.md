@@ -13,5 +13,7 @@ caused third-04 and third-05.
 
 Cost: In such a program an async write is sent twice.
 
+Later: Testers found gaps and regressions in this fix: third-01, third-04 and third-05.
+
 Test: `test_a_coroutines_blocking_writes_settle_an_async_one_and_do_not_starve_it`, in
 `tests/writer/test_interruptions.py`.

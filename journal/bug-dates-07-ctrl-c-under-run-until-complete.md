@@ -12,4 +12,6 @@ Fix: A write first settles what its process has sent to the checkout from any lo
 
 Cost: A program that runs its loop in spells, and makes blocking writes between them, has its async writes sent again.
 
+Later: Testers found a regression and a gap in this fix: third-01 and third-02.
+
 Test: `test_a_write_that_a_stopped_loop_has_left_is_settled_before_the_next`, in `tests/writer/test_interruptions.py`.

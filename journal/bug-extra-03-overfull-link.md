@@ -19,5 +19,7 @@ Cost: Such a holder catches up more slowly if its link is far or throttled, and 
 Still open: A link that serves replies strictly in turn, and takes over half the TTL for one object, still costs the
 lease. No reply reaches the holder in time, so it must stop. Reading in small ranges might cure that, and was not tried.
 
+Later: This fix brought standin-10.
+
 Test: `test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease` in `tests/replica/test_full_link.py`.
 The rest is `test_a_holder_on_an_overfull_link_keeps_its_lease`, in `tests/known_issues/`, expected to fail.

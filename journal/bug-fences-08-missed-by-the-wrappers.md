@@ -14,6 +14,8 @@ module that holds them, under any name. uvloop starts programs in C, so its two 
 
 Cost: The first lease looks through all modules' names, and loads uvloop if it is installed.
 
+Later: Testers found more such cases: handed-02 and handed-06.
+
 Test: `test_ending_one_of_two_leases_refuses_its_work_and_no_other` in `tests/leases/test_handed_on_work.py`, and
 `test_the_work_of_a_lost_lease_is_refused` in `tests/leases/test_wrapped_library.py`.
 

@@ -14,4 +14,6 @@ first lease, so that none is missed.
 
 Cost: Those imports. For initializers, see again-05.
 
+Later: The same harm remains with `joblib`: handed-11.
+
 Test: `test_a_pool_outlasts_the_block_that_made_it_and_raised` in `tests/leases/test_handed_on_work.py`.

@@ -23,5 +23,7 @@ find. A hang with the GIL looks like a long call, so a sole callable with no `ti
 runner is killed, or it is cancelled and under no limit.
 A `db.lease` block outside a job is not covered, as the manual says.
 
+Later: This fix also brought standin-04, standin-07, standin-08 and standin-09.
+
 Test: `test_a_call_that_keeps_the_gil_costs_no_job` and the two after it, in `tests/cli/test_cli_blocked_runners.py`. For
 the rest, `test_a_call_that_keeps_the_gil_beside_another_callable_costs_no_lease`, in `tests/known_issues/`, expected to fail.
