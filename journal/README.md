@@ -470,3 +470,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-04](bug-third-04-cancel-then-blocking-write.md) | a cancelled async put lands on its canceller's blocking put | fixed |
 | [third-05](bug-third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
 | [third-06](bug-third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
+| [closing-03](bug-closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
+| [closing-04](bug-closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | open |
