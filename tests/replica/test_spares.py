@@ -304,3 +304,11 @@ async def test_a_spare_that_an_outage_swallowed_holds_up_no_write_for_long(world
     world.bucket.heal()
     async with asyncio.timeout(10):
         await asyncio.gather(first, a.spawn(a.db.put("small", 1)))
+
+
+@virtual
+async def test_a_spare_that_is_slow_to_read_stops_no_write(world):
+    a, b = [await world.start(name, follow=False, timeout=60) for name in "ab"]
+    await a.run(a.db.put("first", 1))
+    world.bucket.inject("latency", "GET", "lineages/", seconds=3)
+    assert (await b.run(b.db.put("second", 2))).commit == 2

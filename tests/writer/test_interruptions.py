@@ -5,7 +5,7 @@ import errno
 import os
 import signal
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from random import Random
 
 import pytest
@@ -14,6 +14,7 @@ import bucketlog
 from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio, write_ids
 from bucketlog.api.database import checkout_of
 from bucketlog.api.transactions import Transaction
+from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import window_of
@@ -677,3 +678,39 @@ def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_
                 assert was_interrupted
         assert len(ids) <= 2  # a third would mean that it was cancelled again
         assert blocking.get("k").value == (None if was_interrupted else "running")
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url, tmp_path, monkeypatch, is_named):
+    async def fail_and_stop(*_):
+        monkeypatch.undo()
+        teammate.put("rival", 1)
+        loop.call_soon(signal.raise_signal, signal.SIGINT)
+        await asyncio.sleep(0)
+        return Unknown(Hint.FAILED, "500")
+
+    async def main():
+        async with aio.open(tmp_path / "mine") as db:
+            return await db.put("k", "running")
+
+    bucketlog.init(url, tmp_path / "mine")
+    bucketlog.join(url, tmp_path / "theirs")
+    with (
+        asyncio.Runner() as runner,
+        bucketlog.open(tmp_path / "mine", max_staleness=0) as blocking,
+        bucketlog.open(tmp_path / "theirs") as teammate,
+    ):
+        loop = runner.get_loop()
+        monkeypatch.setattr(Replica, "swap", fail_and_stop)
+        writing = loop.create_task(main())
+        with pytest.raises(KeyboardInterrupt) as ended:
+            loop.run_until_complete(writing)
+        [id] = write_ids(ended.value) if is_named else [it.id.hex() for each in doubts._locking for it in each.writes]
+        blocking.put("other", 1)
+        assert not blocking.outcome(id).saved
+        with pytest.raises(Unavailable) if is_named else nullcontext():
+            loop.run_until_complete(writing)
+        assert blocking.get("k").value == (None if is_named else "running")
+        blocking.put("other", 2)
+        frames = checkout_of(blocking._inner).health.head.frames
+        assert sum(bool(frame.decision_on(bytes.fromhex(id))) for frame in frames) == 1

@@ -68,6 +68,7 @@ class WriteState:
     def __init__(self) -> None:
         self.stage = Stage.UNSENT
         self.id = b""
+        self.cancelled_id = b""  # by another write, perhaps in a round that this one never reads
         self.seen: Position | None = None  # the log holds no decision on `id` up to here
         self._exposures: list[int] = []  # for each request that may have been sent, the last round that it could reach
         self.decision: Decision | None = None
@@ -93,7 +94,7 @@ class WriteState:
         """Make an unsent write valid for the round after `at`."""
         if self.stage is Stage.UNSENT and (self.seen is None or self.seen.round <= at.round):
             self.seen = at
-            if not self.id or at.round + 1 not in window_of(self.id):
+            if self.id in (b"", self.cancelled_id) or at.round + 1 not in window_of(self.id):
                 self.id = new_id()
                 try:
                     if self.note_id:

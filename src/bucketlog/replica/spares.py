@@ -171,7 +171,9 @@ class Spares:
         )
 
     async def _get(self, key: str, length: int = _START_BYTES) -> Fetched | Unknown:
-        reply = await self._client.bucket.get(key, length=length, timeout_s=self._timeout_s())
+        reply = await self._client.with_short_timeout(
+            HEAD_TIMEOUT_S, lambda timeout_s: self._client.bucket.get(key, length=length, timeout_s=timeout_s)
+        )
         return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
     async def _put(self, key: str, frames: list[Frame]) -> Stored | Unknown:

@@ -46,7 +46,7 @@ from bucketlog.writer.doubts import (
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
 from bucketlog.writer.order import in_callers_order
-from bucketlog.writer.pending import CLOSED, Fence, Write
+from bucketlog.writer.pending import CLOSED, SETTLED, Fence, Write
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
@@ -267,11 +267,11 @@ class Committer:
     ) -> Decision:
         tuning, preparations = self._env.tuning, 0
         is_large = self._is_large(request) or bool(untouched)
-        is_first, was_cancelled, patched = True, False, PatchedAhead(tuning)
+        is_first, cancelled_id, patched = True, b"", PatchedAhead(tuning)
         write: Write | None = None
         while True:
             if write and write.is_named:
-                raise Unavailable("Nothing was written. The write was interrupted, and has been settled since.")
+                raise Unavailable(SETTLED)
             try:
                 if is_large or request.writes.size() >= tuning.attachment_bytes:
                     synced = await self._synced(timeout_s)
@@ -281,7 +281,7 @@ class Committer:
                     write = self._write(*await self._attach(request, request.writes, at), fences)
                 else:
                     write = Write(request, fences, self._replica.requests.count)
-                write.has_outlived_a_cancel = was_cancelled
+                write.cancelled_id = cancelled_id
                 attachment, large = write.request.attachment if write.request else "", write.large
                 try:
                     decision = await self._decide(write, timeout_s)
@@ -304,7 +304,7 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
-            was_cancelled |= decision.verdict is Verdict.CANCELLED
+            cancelled_id = write.id if decision.verdict is Verdict.CANCELLED else write.cancelled_id
             if decision.verdict is Verdict.TOO_COSTLY and not is_large:
                 is_large = True
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:

@@ -244,14 +244,14 @@ class _UnderWay:
         A write that is cancelled in vain is sent again, and then left alone, or it could starve.
         """
         twins = [each for each in _all_locking() if each is not self and each._name == self._name]
-        writes = (
-            it
-            for each in twins
-            for it in each.writes
-            if it.is_named or it.result.cancelled() or not it.has_outlived_a_cancel
-        )
-        loops = ((write.id, write.result.get_loop()) for write in writes)
-        return [id for id, loop in loops if id and (loop is blocked_loop() or not loop.is_running())]
+        ids = []
+        for write in (it for each in twins for it in each.writes):
+            id, loop = write.id, write.result.get_loop()
+            is_due = write.is_named or write.result.cancelled() or write.cancelled_id in (b"", id)
+            if id and is_due and (loop is blocked_loop() or not loop.is_running()):
+                write.cancelled_id = id
+                ids.append(id)
+        return ids
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:

@@ -9,7 +9,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Error, HistoryGone, LeaseLost
+from bucketlog.errors import Error, HistoryGone, LeaseLost, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, inline_writes
 from bucketlog.protocol.judge import Judge
@@ -21,6 +21,7 @@ from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import Errand
 
 CLOSED = "This database is closed. Open it again."
+SETTLED = "Nothing was written. The write was interrupted, and has been settled since."
 
 _LONGEST_WINDOWS = 16
 
@@ -59,8 +60,7 @@ class Write(WriteState, Errand):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
-        self.is_named = False  # its caller has its id, so it may not be sent under another
-        self.has_outlived_a_cancel = False  # so its task goes on, though its loop may often stand still
+        self.is_named = False  # its caller has its id, so it may not be sent again
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
@@ -168,6 +168,8 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
+            if write.stage is Stage.UNSENT and write.is_named:
+                write.withdraw(Unavailable(SETTLED))
             if write.stage is Stage.UNSENT and write.request:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
