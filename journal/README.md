@@ -472,3 +472,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-06](bug-third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
 | [closing-03](bug-closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
 | [closing-04](bug-closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | open |
+| [ending-01](bug-ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
+| [ending-02](bug-ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
+| [ending-03](bug-ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
