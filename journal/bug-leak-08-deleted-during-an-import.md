@@ -10,7 +10,8 @@ State: fixed
 that one for current. If the import landed after `snapshot`, `gc` kept the import's and dropped the clean one.
 
 **Fix.** A reset's snapshot counts as outdated if its round carries any change. `snapshot` then takes a new one, and so does
-an erasure that would keep it. An import that is still under way when `gc` ends is not covered.
+an erasure that would keep it. For one that is still under way, see
+[lead-26](bug-lead-26-import-revives-erased.md).
 
 **Cost.** One more snapshot in that case, which uploads only the parts that differ.
 

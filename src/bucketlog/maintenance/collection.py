@@ -26,7 +26,7 @@ from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
-from bucketlog.maintenance.snapshots import is_newest_outdated, take_snapshot
+from bucketlog.maintenance.snapshots import is_outdated, take_snapshot
 from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
@@ -62,7 +62,8 @@ async def collect(
         await checkout.require_home()
     before = await checkout.head()
     is_erasure = is_asked_for and history_s == 0
-    needs_snapshot = is_erasure and len(before.index.snapshots) > 1 and await is_newest_outdated(checkout, before)
+    known = before.index.snapshots
+    needs_snapshot = is_erasure and len(known) > 1 and await is_outdated(checkout, before, known[-1])
     done: list[str] = []  # what it has changed that users can see
     planned_from = partial(_Collector, checkout, history_s, remember, is_erasure, fences, done)
     if dry_run:
@@ -75,6 +76,8 @@ async def collect(
                 before = await checkout.head()
             while (collection := await planned_from(before).run(is_asked_for)) is None:
                 before = await checkout.head()
+            if is_erasure:
+                await _require_no_outdated(checkout, known)
             return collection
     except Error as error:
         if not done or isinstance(error, OutcomeUnknown | Unfinished):
@@ -83,6 +86,16 @@ async def collect(
         raise Unfinished(
             f"The collection {', '.join(done)}, and then failed{cause}. Run it again to finish."
         ) from error
+
+
+async def _require_no_outdated(checkout: Checkout, known: Sequence[SnapshotRef]) -> None:
+    head = await checkout.head()
+    for snapshot in head.index.snapshots:
+        if snapshot not in known and await is_outdated(checkout, head, snapshot):
+            raise Unfinished(
+                "An import or a rewind was saved meanwhile, and its snapshot may hold deleted values. "
+                "Run `bucketlog snapshot`, and then this again."
+            )
 
 
 class _Collector:

@@ -8,7 +8,7 @@ from bucketlog.errors import Conflict, Corrupt, HistoryGone
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import Configure
+from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
@@ -20,9 +20,9 @@ from bucketlog.tasks import Progress
 _TRIES = 4
 
 
-async def is_newest_outdated(checkout: Checkout, head: Head) -> bool:
+async def is_outdated(checkout: Checkout, head: Head, snapshot: SnapshotRef) -> bool:
     """A reset's snapshot lacks the changes that its round carries, so it may hold values that are deleted."""
-    if not (commit := head.index.snapshots[-1].reset_commit):
+    if not (commit := snapshot.reset_commit):
         return False
     try:
         return (await Archive(checkout, head, keeps=False).round_of(commit)).change_count > 0
@@ -49,7 +49,9 @@ async def take_snapshot(
 
     for _ in range(_TRIES):
         head, view = await current(checkout)
-        if head.index.snapshots[-1].commit >= goal and not full and not await is_newest_outdated(checkout, head):
+        await uploader.delete_unused(head.index)
+        newest = head.index.snapshots[-1]
+        if newest.commit >= goal and not full and not await is_outdated(checkout, head, newest):
             return await replanning(checkout, report_newest)
         try:
             with checkout.noting_damage():

@@ -71,6 +71,7 @@ class Replacement:
         self.dependents = dependents
         self.parts = parts
         self.at = at
+        self._folded_round = at.round
         self.went_back_to = went_back_to  # set for a rewind, which only leases and jobs cross
         self.carried_bytes = 0
         self._carried: dict[bytes, tuple[bytes | None, int]] = {}
@@ -133,11 +134,15 @@ class Replacement:
         parts = total_digest(part.ref.at_version(commit) for part in self.parts)
         return digest_bytes(int.from_bytes(parts) + self._moved)
 
-    def fold_carried(self, checkout: Checkout, stop: threading.Event) -> None:
+    def may_hold_erased(self, index: Index) -> bool:
+        """The parts still have the values that the carried changes replace."""
+        return bool(self._carried) and self._folded_round < index.history_round
+
+    def fold_carried(self, checkout: Checkout, at: Position, stop: threading.Event) -> None:
         table_set, expected = checkout.scratch(), self.digest(1)
         run = write_run(table_set, iter([newest_by_key(self.carried())]))
         self.parts = fold(table_set, Tables(self.parts, [run] if run else []), stop)
-        self._carried, self._moved, self.carried_bytes = {}, 0, 0
+        self._carried, self._moved, self.carried_bytes, self._folded_round = {}, 0, 0, at.round
         if self.digest(1) != expected:
             raise Corrupt("The new snapshot's records do not add up to its digest, so nothing was written.")
 
@@ -191,9 +196,11 @@ class Reset(LargeWrite):
         checkout, records, refolds = self._checkout, self._records, 0
         while True:
             head = await checkout.head()
+            await self._uploader.delete_unused(head.index)
             await checkout.while_progressing(self.advance(checkout, head.position))
-            if records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS:
-                await in_thread(checkout, partial(records.fold_carried, checkout))
+            carries_much = records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS
+            if carries_much or records.may_hold_erased(head.index):
+                await in_thread(checkout, partial(records.fold_carried, checkout, self.at))
                 self._uploaded, refolds = None, refolds + 1
             elif records.carried_bytes > _MOST_CARRIED_BYTES:
                 raise Unavailable("Others are writing faster than a snapshot can be built. Nothing was written.")
@@ -218,6 +225,7 @@ class Reset(LargeWrite):
             uploaded is None
             or not uploaded.is_safe_from_collection(index)
             or records.carried_bytes > _MOST_CARRIED_BYTES
+            or records.may_hold_erased(index)
         ):
             raise _Stale
         lineage, commit = at.lineage, at.commit + 1

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.checkout import read_manifest
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
@@ -42,7 +42,17 @@ class Uploader:
         self._client = client
         self._progress = progress or unreported
         self._keys = {} if keys is None else keys
+        self._sent = set[str]()
         self.parts = self.bytes = 0
+
+    async def delete_unused(self, index: Index) -> None:
+        """Its own uploads that are garbage by the floor rule. They may have come after an erasure's last listing."""
+        unused = {key for key in self._sent if not names.named_from(key, index.floor)}
+        self._sent -= unused
+        with suppress(Unavailable, Corrupt):  # the next collection takes them
+            for snapshot in index.snapshots if unused else ():
+                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).parts)}
+            await self._client.delete(sorted(unused))
 
     async def upload(
         self, parts: Sequence[Table], built_at: Position, at: Position, floor: int, lenders: Sequence[SnapshotRef]
@@ -60,6 +70,7 @@ class Uploader:
         ]
         manifest, key = Manifest(built_at, refs), names.new_object("snapshots", at, self._client.env.random)
         await self._client.create(key, manifest.encode())
+        self._sent.add(key)
         oldest = min((names.round_of(self._keys[part.ref.checksum]) or 0 for part in own), default=at.round)
         return Uploaded(manifest, key, min(oldest, at.round), sorted({loan[0] for loan in loans if loan}))
 
@@ -81,6 +92,7 @@ class Uploader:
             async with reading:
                 content = await env.offload(part.read)
             await self._client.create(key, content)
+            self._sent.add(key)
             self._keys[part.ref.checksum] = key
             self.parts, self.bytes = self.parts + 1, self.bytes + part.ref.size
             self._progress(self.bytes, total)

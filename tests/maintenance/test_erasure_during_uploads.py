@@ -1,0 +1,66 @@
+"""An import or a snapshot that was built before a deletion does not bring the value back after its erasure."""
+
+from contextlib import suppress
+
+import pytest
+from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
+from upkeep_helpers import ON_REQUEST, bulk_import, joined_records
+
+from bucketlog import Unfinished
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+ROWS = {f"i/{n}": n for n in range(50)}
+
+
+async def held_at_its_parts(world, member, work):
+    upload = world.bucket.inject("hold", "PUT", "lineages/", client=member.name, when=lambda key: "/parts/" in key)
+    working = member.spawn(work)
+    await upload.reached()
+    return working, upload
+
+
+@pytest.mark.parametrize("follow", [False, True])
+@pytest.mark.parametrize("work", ["import", "snapshot"])
+@virtual
+async def test_an_upload_that_outlasts_an_erasure_leaves_nothing_of_the_value(work, follow):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b", follow=follow)
+        await a.db.put("token", SECRET)
+        await b.db.sync()
+        working, _ = await held_at_its_parts(world, b, bulk_import(b.db, ROWS) if work == "import" else b.db.snapshot())
+        await a.db.delete("token")
+        if follow:
+            await b.db.sync()
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        world.bucket.heal()
+        await working
+
+        await a.db.sync()
+        assert objects_with_secret(world) == files_with_secret(a.machine.path) == []
+        assert len(await joined_records(world)) == len(ROWS) * (work == "import")
+
+
+@virtual
+async def test_an_erasure_that_an_import_lands_in_erases_or_says_that_it_has_not():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        await a.db.put("token", SECRET)
+        importing, upload = await held_at_its_parts(world, b, bulk_import(b.db, ROWS))
+        await a.db.delete("token")
+        await a.db.snapshot()
+        trail = world.bucket.inject("hold", "PUT", "lineages/trail", client=a.name)
+        erasing = a.spawn(a.db.gc(keep_history=0))
+        await trail.reached()
+        upload.release()
+        await importing
+        world.bucket.heal()
+        with suppress(Unfinished):
+            await erasing
+            assert objects_with_secret(world) == []
+
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == []
+        assert len(await joined_records(world)) == len(ROWS)
