@@ -330,6 +330,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-08](bug-lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
+| [lead-26](bug-lead-26-import-revives-erased.md) | an import that is under way brings an erased value back | fixed |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
 | [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
