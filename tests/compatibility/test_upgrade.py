@@ -183,7 +183,8 @@ async def test_an_older_recover_meets_the_new_format_from_the_upgrade_on():
         await owner.db.gc(keep_history=0)
         assert stops_it()
         world.bucket.delete("head")
-        assert (await recover(owner)).commit < 10**12
+        await recover(owner)
+        assert head_of(world).position.round < 10**12
 
 
 @virtual

@@ -1,8 +1,7 @@
-"""An open bug in which a recovery goes back behind the numbers of one that was lost."""
+"""An open bug in which a recovery goes back behind the numbers of two that were lost."""
 
 import asyncio
 
-import pytest
 from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST, recover
 
@@ -11,9 +10,8 @@ from bucketlog_lab.simulation.world import World
 
 
 @open_bug("recover-22")
-@pytest.mark.parametrize(("behind_s", "recoveries"), [(3600, 1), (0, 2)])
 @virtual
-async def test_a_recovery_starts_above_the_numbers_of_those_that_were_lost_whole(behind_s, recoveries):
+async def test_a_recovery_starts_above_the_numbers_of_two_that_were_just_lost_whole():
     with World(tuning=ON_REQUEST) as world:
 
         async def recover_and_write(node):
@@ -24,8 +22,7 @@ async def test_a_recovery_starts_above_the_numbers_of_those_that_were_lost_whole
 
         a, b = [await world.start(name, follow=False) for name in "ab"]
         await a.db.put("shared", 1)
-        await asyncio.sleep(behind_s)
         await b.db.put("later", 1)
-        lost = [await recover_and_write(a) for _ in range(recoveries)][-1]
+        lost = [await recover_and_write(a) for _ in range(2)][-1]
         given = await recover_and_write(b)
         expect(given > lost, f"commit {given} came after commit {lost}")

@@ -39,6 +39,7 @@ from bucketlog.resets.erased import delete_before, holds_erased, kept_by_move
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_lineages import noted_in, noting
+from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
@@ -209,14 +210,13 @@ class _Recovery:
                 raise occupied(client.bucket, "something new")
         view, salvage = checkout.view(), self._salvage
         held = self._held = view.position
-        # One more for each millisecond since the checkout's last round. So numbers that were lost are never given
-        # again, nor are those of an earlier recovery that was lost in its turn.
+        # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
         start = replace(
             held,
             lineage=env.random.randbytes(8),
             round=max(salvage.highest_round, held.round) + gap,
-            commit=max(salvage.highest_commit, held.commit) + gap,
+            commit=max(max(salvage.highest_commit, held.commit) + gap, lowest_commit(client.time(), noted_in(view))),
             chain=env.random.randbytes(16),
         )
         commit, closings = start.commit + 1, recovery_writes(view)

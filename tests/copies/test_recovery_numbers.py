@@ -1,0 +1,62 @@
+"""A recovery's commit numbers are above those of an earlier one that it knows nothing of."""
+
+import asyncio
+
+import pytest
+from upkeep_helpers import ON_REQUEST, joined_records, recover
+
+from bucketlog import Conflict, Diverged, HistoryGone
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+YEAR_S = 365 * 86400
+
+
+async def recover_and_write(world, node):
+    await asyncio.sleep(1)  # for the last write's spare
+    world.bucket.objects.clear()
+    await recover(node)
+    return (await node.db.put("k", node.name)).commit
+
+
+@pytest.mark.parametrize("shared_recoveries", [0, 1, 3])
+@virtual
+async def test_a_recovery_starts_above_the_numbers_of_one_that_was_lost_whole(shared_recoveries):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await a.db.put("shared", 1)
+        for _ in range(shared_recoveries):
+            await recover_and_write(world, a)
+        await asyncio.sleep(3600)
+        b = await world.start("b", follow=False)
+        await b.db.put("later", 1)
+        lost = await recover_and_write(world, a)
+        assert await recover_and_write(world, b) > lost
+        with pytest.raises(HistoryGone):
+            await b.db.sync(to=lost)
+        with pytest.raises(Diverged):
+            await a.db.sync()
+        with pytest.raises(Conflict, match="already been recovered"):
+            await recover(a)
+
+
+@virtual
+async def test_a_recovery_starts_above_two_that_were_lost_some_hours_ago():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await a.db.put("shared", 1)
+        await b.db.sync()
+        lost = [await recover_and_write(world, a) for _ in range(2)][-1]
+        await asyncio.sleep(3 * 3600)
+        assert await recover_and_write(world, b) > lost
+
+
+@pytest.mark.parametrize("error_s", [-50 * YEAR_S, 1000 * YEAR_S])
+@virtual
+async def test_a_recovery_under_a_wrong_date_jumps_by_a_billion_and_keeps_to_fifteen_digits(error_s):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        before = (await a.db.put("shared", 1)).commit
+        world.bucket.clock_error_s = error_s
+        assert before + 10**9 < await recover_and_write(world, a) < 10**15
+        assert set(await joined_records(world)) == {"shared", "k"}
