@@ -428,7 +428,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
 | [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
 | [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
-| [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | open |
+| [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | partly fixed |
 | [dates-04](bug-dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
 | [dates-05](bug-dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
 | [dates-06](bug-dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
