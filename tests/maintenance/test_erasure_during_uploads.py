@@ -1,12 +1,16 @@
-"""An import or a snapshot that was built before a deletion does not bring the value back after its erasure."""
+"""An upload that was built before a deletion does not bring the value back after its erasure."""
 
+import asyncio
 from contextlib import suppress
 
 import pytest
 from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
-from upkeep_helpers import ON_REQUEST, bulk_import, joined_records
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records
 
 from bucketlog import Unfinished
+from bucketlog.api.database import checkout_of
+from bucketlog.bucket.client import Missing
+from bucketlog.maintenance.merging import merge_segments
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -64,3 +68,31 @@ async def test_an_erasure_that_an_import_lands_in_erases_or_says_that_it_has_not
         await a.db.gc(keep_history=0)
         assert objects_with_secret(world) == []
         assert len(await joined_records(world)) == len(ROWS)
+
+
+@pytest.mark.parametrize("work", ["seal", "merge"])
+@virtual
+async def test_a_segment_that_outlasts_an_erasure_leaves_nothing_of_the_value(work):
+    async def merge():
+        with suppress(Missing):
+            await merge_segments(checkout, await checkout.head())
+
+    def is_its_segment(key):
+        return "/segments/" in key if work == "merge" else key == checkout.health.sealed_key
+
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        checkout = checkout_of(b.db)
+        for n in range(30 if work == "merge" else 1):
+            await a.db.put("token", [SECRET, n])
+        upload = world.bucket.inject("hold", "PUT", "lineages/", client="b", when=is_its_segment)
+        working = b.spawn(merge() if work == "merge" else fill(b.db, 30))
+        await upload.reached()
+        await a.db.delete("token")
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        world.bucket.heal()
+        await working
+        await asyncio.sleep(5)
+
+        assert objects_with_secret(world) == []

@@ -7,8 +7,9 @@ that downloading all of it wastes little, and the number of segments grows only 
 from collections.abc import Sequence
 from contextlib import suppress
 
+from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout, Fence, read_segment
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.head import Head
@@ -49,12 +50,25 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
     """The edits go in together, so that they share a round."""
     is_crowded = head.header().is_crowded(checkout.client.time(), checkout.env.tuning)
     runs = plan_merges(head.index, checkout.env.tuning, is_crowded)
-    edits = [await upload_merged(checkout, head, run, is_crowded) for run in runs]
+    edits: list[MergeSegments] = []
+
+    async def discard(edit: MergeSegments) -> None:
+        """It may have been uploaded after an erasure's last listing."""
+        with suppress(Unavailable):  # the next collection takes it
+            await checkout.client.delete([edit.merged.key, names.outline_of(edit.merged.key)])
 
     async def propose(edit: MergeSegments) -> None:
-        with suppress(Conflict):  # someone else has merged or dropped them
+        try:
             await checkout.commit(Request(edit=edit), fences)
+        except Conflict:  # someone else has merged or dropped them
+            await discard(edit)
 
+    try:
+        for run in runs:
+            edits.append(await upload_merged(checkout, head, run, is_crowded))
+    except Missing:
+        await in_lanes(edits, discard)
+        raise
     await in_lanes(edits, propose)
 
 

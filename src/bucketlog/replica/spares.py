@@ -10,14 +10,15 @@ from contextlib import suppress
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, Retry, logger
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, Stored, Unknown
-from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.bucket.interface import CREATE, Hint, Listed, Stored, Unknown
+from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
-from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
-from bucketlog.protocol.places import STOP_NOTICE, Closed
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.places import STOP_NOTICE
 from bucketlog.protocol.segments import encode_segment
+from bucketlog.replica.late_uploads import get_start, take_back_if_erased
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.tasks import stop
 
@@ -25,7 +26,6 @@ _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 4
 _SLOWEST_BYTES_PER_S = 1000
 _PARTING_WAIT_S = 2.0
-_PROMPT_S = 2.0  # an erasure leaves a round twice this long
 
 
 class Unsecured(Unavailable):
@@ -49,7 +49,7 @@ class Spares:
             if self._upload is None or self._upload.done():
                 self._upload = asyncio.create_task(self._upload_unspared())
             return
-        looking = asyncio.create_task(self._get(names.ANCHOR))
+        looking = asyncio.create_task(get_start(self._client, names.ANCHOR, _START_BYTES))
         try:
             await self._secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, is_own=True)
             if isinstance(anchor := await looking, Unknown) and anchor.may_be_missing:
@@ -101,7 +101,7 @@ class Spares:
             """False if the spare seems to be another round's."""
             nonlocal is_absent
             if not is_absent:
-                if not isinstance(found := await self._get(key), Unknown):
+                if not isinstance(found := await get_start(self._client, key, _START_BYTES), Unknown):
                     return frame.chain in found.body
                 if found.is_timeout:  # in an outage, a long try would hold up every write once it was over
                     self._put_took_s = min(self._put_took_s, HEAD_TIMEOUT_S)
@@ -170,40 +170,17 @@ class Spares:
             advice="To bring the store back, delete `head` too, and run `bucketlog recover`.",
         )
 
-    async def _get(self, key: str, length: int = _START_BYTES) -> Fetched | Unknown:
-        reply = await self._client.with_short_timeout(
-            HEAD_TIMEOUT_S, lambda timeout_s: self._client.bucket.get(key, length=length, timeout_s=timeout_s)
-        )
-        return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
-
     async def _put(self, key: str, frames: list[Frame]) -> Stored | Unknown:
         body = encode_segment(key, self._store_id, frames)[1]
         # A slow link may hide an upload's progress, so a try gets longer than the last took, if its size needs that.
-        timeout_s = max(self._timeout_s(), min(3 * self._put_took_s, len(body) / _SLOWEST_BYTES_PER_S))
+        least_s = self._client.short_timeout_s(HEAD_TIMEOUT_S)
+        timeout_s = max(least_s, min(3 * self._put_took_s, len(body) / _SLOWEST_BYTES_PER_S))
         began_at = self._client.env.now()
         reply = await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=timeout_s)
         self._put_took_s = self._client.env.now() - began_at
-        date = self._client.bucket.time() or self._client.time()  # that reply's, which shows even a hidden pause
-        if isinstance(reply, Stored) and date - frames[-1].time > _PROMPT_S:
-            await self._take_back_if_erased(key, frames[0].round)
+        if isinstance(reply, Stored):
+            await take_back_if_erased(self._client, key, frames)
         return reply
-
-    async def _take_back_if_erased(self, key: str, first_round: int) -> None:
-        """A spare that comes late may put back what an erasure has deleted."""
-
-        async def read_history_round() -> int | Unknown:
-            reply = await self._get(names.HEAD, HEADER_ROOM)
-            try:
-                return reply if isinstance(reply, Unknown) else HeadBytes(reply.body).header.history_round
-            except (Corrupt, Closed):
-                return 0
-
-        with suppress(Unavailable):  # the next collection would
-            if await self._client.until_answered(Action.READ, "read head", read_history_round) >= first_round:
-                await self._client.delete([key])
-
-    def _timeout_s(self) -> float:
-        return self._client.short_timeout_s(HEAD_TIMEOUT_S)
 
 
 def spares_of_unsealed(head: Head) -> set[str]:

@@ -8,6 +8,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.segments import SegmentRef, encode_segment
+from bucketlog.replica.late_uploads import take_back_if_erased
 from bucketlog.tasks import stop
 
 
@@ -42,9 +43,9 @@ class Sealer:
 
     async def _seal(self, head: Head) -> SegmentRef | None:
         key = self.last_key = names.new_object("segments", head.position, self._client.env.random)
-        segment, data = encode_segment(key, head.position.store_id, head.unsealed())
+        segment, data = encode_segment(key, head.position.store_id, frames := head.unsealed())
         try:
             await self._client.create(key, data)
         except Unavailable:
             return None
-        return segment
+        return None if await take_back_if_erased(self._client, key, frames) else segment
