@@ -476,3 +476,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ending-01](bug-ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
 | [ending-02](bug-ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](bug-ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
+| [oncall-04](bug-oncall-04-late-uploads-undo-an-erasure.md) | a snapshot, seal or merge that is under way uploads an erased value again | fixed |
