@@ -211,3 +211,13 @@ def test_a_tsv_that_escapes_its_quotes_is_refused_if_a_cell_looks_like_rows(tuni
     csv.writer(text := io.StringIO(), delimiter="\t").writerows(rows)
     with pytest.raises(InvalidInput, match="--quoting double"):
         imported(text.getvalue().encode(), tuning, key="id")
+
+
+@pytest.mark.parametrize("header", [b"id,last,first", b"last,id,first", b'\xef\xbb\xbf"id","last","first"'])
+def test_a_second_file_with_its_columns_in_another_order_is_refused(header, tuning):
+    with pytest.raises(InvalidInput, match=r"Line 3: .* another order"):
+        imported(b"id,first,last\n1,Ann,Lee\n" + header + b"\n2,Kim,Bo\n", tuning, key="id")
+
+
+def test_a_key_may_be_the_name_of_a_column(tuning):
+    assert imported(b"id,note\nnote,text\n", tuning, key="id") == {"note": {"id": "note", "note": "text"}}

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 _SAMPLE_BYTES: Final = 1 << 20
 _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
+_BOM: Final = "\ufeff"
 _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
 _CELL_WITH_QUOTE: Final = re.compile(rb'(?:^|\t)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"\t\n]++("))', re.MULTILINE)
@@ -251,11 +252,14 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def parse(self, chunk: Chunk) -> Iterator[Pairs]:
         keys, values = [], []
+        header_cells = {cell for name in self.columns for cell in (name, _BOM + name, f'{_BOM}"{name}"')}
         for line, _, cells in _rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
+                if key in header_cells:
+                    self._require_no_new_order(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
                     row[column] = convert_cell(row.get(column, "").strip(), column, type)
@@ -266,6 +270,11 @@ class CsvRows(Struct, frozen=True, tag=True):
                 yield keys, values
                 keys, values = [], []
         yield keys, values
+
+    def _require_no_new_order(self, cells: list[str]) -> None:
+        names = [cell.strip(f'{_BOM}" ') for cell in cells[: len(self.columns)]]
+        if names != self.columns and sorted(names) == sorted(self.columns):
+            raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
 
     def _by_name(self, cells: list[str]) -> dict[str, Any]:
         columns = self.columns

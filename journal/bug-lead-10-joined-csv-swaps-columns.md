@@ -1,0 +1,15 @@
+# lead-10: two joined CSV files import with their columns swapped
+
+State: fixed
+
+**Found by** a tester, a model, with no script. A developer, a model, then showed it on real processes.
+
+**Showed.** `cat a.csv b.csv | bucketlog import - --key id` exited 0. The second file's columns were in another order, so
+its people had their first and last names swapped.
+
+**Cause.** The second header was read as a row.
+
+**Fix.** A row that has the header's names in another order is refused. One that repeats the header as it is shifts no cell, and
+is still a record, since refusing it would break imports that work. A header with other names cannot be told from a row.
+
+**Test.** `test_a_second_file_with_its_columns_in_another_order_is_refused`.
