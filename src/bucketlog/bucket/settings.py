@@ -7,6 +7,7 @@ import binascii
 import os
 import re
 import shlex
+import stat
 from collections.abc import Mapping
 from contextlib import suppress
 from urllib.parse import unquote, urlsplit
@@ -169,7 +170,24 @@ def custom_endpoint(environ: Mapping[str, str]) -> Endpoint | None:
     for_s3 = _section(environ, ["services", profile["services"]]).get("s3", "") if "services" in profile else ""
     urls = re.findall(r"^\s*endpoint_url\s*=\s*(\S+)", for_s3, re.MULTILINE)
     url = urls[-1] if urls else profile.get("endpoint_url")
-    return parse_endpoint(url, "The profile's endpoint_url") if url else None
+    if url:
+        return parse_endpoint(url, "The profile's endpoint_url")
+    _require_readable(aws_path(environ, "config"))
+    return None
+
+
+def _require_readable(path: str) -> None:
+    """It may name another server, and its silence must not send a store to AWS."""
+    try:
+        if stat.S_ISREG(os.stat(path).st_mode):
+            open(path, "rb").close()
+    except OSError as error:
+        # A home that is closed, as another user's often is in a container, shows no sign of any settings.
+        if not isinstance(error, FileNotFoundError) and os.path.isdir(os.path.dirname(path) or "."):
+            raise InvalidInput(
+                f"Could not read {path} ({error.strerror}), which may name the store's server. "
+                f"Make it readable, or set AWS_CONFIG_FILE={os.devnull} to do without it."
+            ) from None
 
 
 def server_name(environ: Mapping[str, str]) -> str:
