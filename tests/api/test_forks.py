@@ -55,3 +55,21 @@ def test_a_forked_child_sends_nothing_through_its_parents_async_database(url, tm
         assert process.exitcode == 0
         assert runner.run(db.put("k", "again")).commit == 2
         runner.run(db.close())
+
+
+@pytest.mark.parametrize("use", ["log", "watch", "lost"])
+def test_a_forked_child_does_not_wait_on_its_parents_async_stream_or_lease(url, tmp_path, use):
+    async def child(wait):
+        with pytest.raises(bucketlog.Error, match="Open it again"):
+            await asyncio.wait_for(wait(), 60)
+
+    async def parent():
+        async with aio.open(tmp_path, follow=False) as db, db.lease("deploy") as lease:
+            await db.put("k", 1)
+            waits = {"log": db.log().__anext__, "watch": (await db.watch(after=0)).__anext__, "lost": lease.lost}
+            (process := FORK.Process(target=lambda: asyncio.run(child(waits[use])))).start()
+            await asyncio.to_thread(process.join)
+            assert process.exitcode == 0
+
+    bucketlog.init(url, tmp_path)
+    asyncio.run(parent())

@@ -66,6 +66,7 @@ class AsyncLease(Held, AsyncWrites):
 
     async def lost(self) -> None:
         """Returns once the lease has ended."""
+        self._require_same_process()
         await self._lease.lost()
 
     def _fences(self) -> Sequence[Fence]:

@@ -46,6 +46,7 @@ class AsyncStream(AsyncIterator[T]):
         raise NotImplementedError
 
     async def _fill(self) -> bool:
+        self._database._require_same_process()
         async with self._filling:
             while not (self._left or self._is_closed):
                 try:

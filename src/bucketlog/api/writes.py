@@ -34,9 +34,12 @@ class AsyncWrites:
     def _checkout(self) -> Checkout:
         if self._open_checkout is None:
             raise Error(CLOSED)
+        self._require_same_process()
+        return self._open_checkout
+
+    def _require_same_process(self) -> None:
         if os.getpid() != self._pid:
             raise Error(FORKED)
-        return self._open_checkout
 
     async def put(
         self, key: str, value: object, *, if_version: int | None = None, if_absent: bool = False, message: str = ""
