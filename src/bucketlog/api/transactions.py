@@ -95,7 +95,7 @@ class Transaction:
         encoded, record = documents.encode_amount(key, amount), self.get(key)
         total = add_numbers(encode_value(record.value, key) if record.exists else b"0", encoded)
         if total is None:
-            raise Conflict(f"{key!r} does not hold a number to add to, so nothing was written.", key)
+            raise Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
         self._write(encode_key(key), total)
         return decode_value(total)
 

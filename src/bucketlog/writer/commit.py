@@ -502,7 +502,7 @@ def _refusal(decision: Decision, request: Request) -> Error:
         case Verdict.OLD_LINEAGE:
             return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
         case Verdict.NOT_A_NUMBER:
-            return Conflict(f"{key!r} does not hold a number to add to or bound, so nothing was written.", key)
+            return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
         case _:
