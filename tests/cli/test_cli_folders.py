@@ -63,3 +63,14 @@ def test_a_lock_whose_checkout_is_removed_says_so(cli):
     _, said = locking.communicate(timeout=PATIENCE_S)
     assert locking.returncode == 9
     assert b"was removed while it was in use" in said and b"git clean" in said and b"never finished" not in said
+
+
+def test_a_folder_whose_name_is_not_utf_8_costs_no_job_its_attempts(shells, teammate, url):
+    cli = shells(os.fsdecode(b"caf\xe9"))
+    cli("join", url)
+    (cli.folder / "bucketlog.toml").write_text('[jobs.j]\ncommand = ["true"]\n')
+    teammate.jobs.submit("j", "only")
+    for words in ["work", "--until-idle"], ["lock", "deploy", "--", "true"]:
+        assert "Rename" in cli.error(*words, code=2)["message"]
+    assert teammate.jobs.show("only").attempts == []
+    assert "udce9" in cli("status", "--json").out

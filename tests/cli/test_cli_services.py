@@ -231,3 +231,11 @@ def test_a_broken_lock_inside_a_job_is_not_regained(cli, teammate):
     until(lambda: teammate.break_lease("deploy"))
     assert teammate.jobs.wait("d", timeout=PATIENCE_S).attempts[-1].exit_status == 6
     assert [lease.state for lease in teammate.leases()] == ["broken"]
+
+
+def test_a_runner_that_starts_in_an_outage_ends_at_its_first_signal(cli, store):
+    (cli.folder / "bucketlog.toml").write_text(JOBS)
+    store.set_faults([Fault("outage")])
+    next_event(runner := cli.start("work", "--json"), "working")
+    runner.terminate()
+    assert runner.wait(PATIENCE_S) == 0

@@ -5,6 +5,9 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from msgspec import Struct
+from msgspec.structs import asdict, replace
+
 from bucketlog.protocol.json_text import encode_decoded
 
 # What can move a terminal's cursor, break a line or reorder it. JSON escapes only the first range by itself.
@@ -30,7 +33,21 @@ def safe_json(data: bytes) -> bytes:
 
 
 def to_json(document: Any) -> bytes:
-    return safe_json(encode_decoded(document))
+    try:
+        return safe_json(encode_decoded(document))
+    except UnicodeEncodeError:
+        return safe_json(encode_decoded(_with_escapes(document)))
+
+
+def _with_escapes(document: Any) -> Any:
+    """For the bytes of a path that are not UTF-8."""
+    if isinstance(document, Struct):
+        return replace(document, **_with_escapes(asdict(document)))
+    if isinstance(document, dict):
+        return {name: _with_escapes(value) for name, value in document.items()}
+    if isinstance(document, list | tuple):
+        return [*map(_with_escapes, document)]
+    return document.encode(errors="backslashreplace").decode() if isinstance(document, str) else document
 
 
 def need_no_escapes(keys: list[bytes]) -> bool:

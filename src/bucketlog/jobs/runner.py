@@ -5,6 +5,7 @@ import math
 import resource
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -39,10 +40,11 @@ from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.stand_in import StandIn
 from bucketlog.jobs.stragglers import is_marked
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
+from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
-from bucketlog.tasks import start_lazily, stop
+from bucketlog.tasks import call_on, start_lazily, stop
 from bucketlog.threads import waits_for_threads
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
@@ -82,6 +84,7 @@ async def work(
         raise InvalidInput(f'No job is defined. Add [jobs.NAME] with `command = ["program", ...]` to {CONFIG_NAME}.')
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
+    require_text_path(checkout.folder)
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     reporter = Reporter(checkout, on_event, not async_in_threads)
@@ -94,7 +97,8 @@ async def work(
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
         return ledger.taking_back(entry, checkout.client.clock.latest())
 
-    await checkout.sync()
+    if not await _sync_unless_drained(checkout, control):
+        return await reporter.finish()
     await checkout.require_home()
     for warning in await check_date(checkout) + await steering.introduce(checkout, definitions, served):
         reporter.warn(warning)
@@ -117,6 +121,21 @@ async def work(
         executor.close()
     await executor.echo.flush(control)
     return await reporter.finish()
+
+
+async def _sync_unless_drained(checkout: Checkout, control: WorkControl) -> bool:
+    """False if it was cut short: an outage, or a long restore, must not hold up a runner that has nothing to finish."""
+    loop, syncing = asyncio.get_running_loop(), start_lazily(checkout.sync())
+    control.listeners.append(give_up := partial(call_on, loop, syncing.cancel))
+    try:
+        await asyncio.wait([syncing])
+    finally:
+        control.listeners.remove(give_up)
+        await stop(syncing)
+    if syncing.cancelled() and control.is_draining:
+        return False
+    syncing.result()
+    return True
 
 
 def _most_children() -> int:

@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment
-from bucketlog.errors import LeaseLost
+from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases.endings import BlockEnding, read_ending
 from bucketlog.leases.grants import TOO_LATE, lease_key, lease_lost
 from bucketlog.leases.notes import Stamp, is_abandoned, marker_of, write_note
@@ -39,6 +39,14 @@ class ParentLease(Struct, frozen=True, omit_defaults=True):
 
     def as_likely(self) -> "ParentLease":
         return replace(self, is_certain=False)
+
+
+def require_text_path(folder: Path) -> None:
+    """Programs are given the paths of its deadline files in JSON."""
+    try:
+        str(folder).encode()
+    except UnicodeEncodeError:
+        raise InvalidInput(f"Nothing runs under a lease in {folder.parent}, which is not UTF-8. Rename it.") from None
 
 
 def encode_parents(parents: Sequence[ParentLease]) -> str:

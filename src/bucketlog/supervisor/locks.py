@@ -14,7 +14,7 @@ from bucketlog.leases.acquire import acquire
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.parents import InheritedFence
+from bucketlog.leases.parents import InheritedFence, require_text_path
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, foreground_group, watchdog
@@ -79,6 +79,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
     """A first signal is passed on, but SIGINT only at a terminal. A second stops it."""
     if not argv:
         raise InvalidInput("Give a command to run under the lease.")
+    require_text_path(checkout.folder)
     fences = ambient_fences(checkout)
     for fence in fences:
         fence.check()
