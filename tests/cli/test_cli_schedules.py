@@ -41,3 +41,9 @@ def test_list_apply_pause_and_resume(cli, teammate):
     assert cli.json("schedule", "apply", "--config", "empty.toml")["action"] == "kept"
     assert cli.json("schedule", "apply", "--config", "empty.toml", "--prune")["action"] == "removed"
     assert teammate.jobs.list() == teammate.schedules.list() == []
+
+
+def test_the_next_time_names_its_zone(cli):
+    define(cli, "0 3 * * *", 'timezone = "Asia/Tokyo"')
+    for command in "apply", "list":
+        assert " 18:00:00 UTC" in cli("schedule", command, env={"TZ": "UTC"}).out

@@ -1,5 +1,6 @@
 """`apply`, and `schedule list`, `apply`, `pause` and `resume`."""
 
+import time
 from collections.abc import Sequence
 
 from bucketlog.api.database import AsyncDatabase
@@ -107,7 +108,9 @@ def _terms(terms: Schedule | Limit | str) -> str:
 
 
 def _next(schedule: Schedule) -> str:
-    return "" if schedule.next_at is None else text.moment(schedule.next_at)
+    """Local time, with its zone, since it stands beside the schedule's own."""
+    at = schedule.next_at
+    return "" if at is None else f"{text.moment(at)} {time.localtime(at).tm_zone}"
 
 
 def _args(schedule: Schedule) -> str:
