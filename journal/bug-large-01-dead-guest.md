@@ -1,0 +1,17 @@
+# large-01: a large writer that was once paused, and is then killed, stops every writer for 20 s
+
+State: open
+
+**Found by** a tester, a model, on real processes. The simulation's seed 700041 shows it with no kill, where a job's write
+times out.
+
+**Showed.** A process was paused for 10 s in a commit of 3,000 keys, and killed at the swap of its next. Four other writers each
+waited 20 s for a small put, against 0.9 s without the pause. Nothing was lost or wrong.
+
+**Cause.** A guest asks for a turn that is sized by its last large round and its latency (`timing.turn_s`), and both count time
+for which it was paused. The others wait out the whole turn, since a guest gives no sign of life.
+
+**Why it is open.** Not attempted. A shorter turn would starve a guest that really is slow, and a process does not tell its own
+pause from a slow request. A sign of life during a turn is a change to the protocol.
+
+**Test.** `test_a_large_writer_that_was_once_paused_holds_nobody_up_when_it_is_killed`, expected to fail.

@@ -1,0 +1,54 @@
+"""Open bugs in which something waits for far longer than it should."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+
+from open_bugs import comes_true, expect, open_bug
+from writer.test_starved_transactions import repeat
+
+from bucketlog_lab.simulation import true_time, virtual
+
+IMPORT_STDIN = """
+import signal, sys, bucketlog
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with bucketlog.open() as db:
+    db.import_file(sys.stdin.buffer)
+"""
+
+
+@open_bug("large-01")
+@virtual
+async def test_a_large_writer_that_was_once_paused_holds_nobody_up_when_it_is_killed(world):
+    async def held_at_its_swap(kind):
+        swap = world.bucket.inject(kind, "PUT", "head", client=big.name, count=1)
+        writing = big.spawn(big.db.commit(put={f"big/{n}": kind for n in range(3000)}))
+        await swap.reached()
+        return swap, writing
+
+    world.bucket.profile = "s3"
+    big, *others = [await world.start(name) for name in "abcd"]
+    swap, writing = await held_at_its_swap("hold_reply")
+    big.pause()
+    swap.release()
+    await asyncio.sleep(10)
+    big.resume()
+    await writing
+    for other in others:
+        repeat(other, lambda db, _: db.put("small", 1), 0.1)
+    await asyncio.sleep(5)
+    await held_at_its_swap("hang")
+    big.crash()
+    killed_at = true_time()
+    await others[0].run(others[0].db.put("k", 1))
+    expect(true_time() - killed_at < 10, "the others waited out a turn that counts the pause")
+
+
+@open_bug("lead-30")
+def test_ctrl_c_ends_a_program_that_is_importing_from_a_silent_pipe(cli):
+    program = cli.start("-c", IMPORT_STDIN, command=[sys.executable], stdin=subprocess.PIPE)
+    program.stdin.write(b"\n" * 200_000)  # more than a pipe holds, so this returns once the import is reading
+    program.stdin.flush()
+    program.send_signal(signal.SIGINT)
+    expect(comes_true(10, lambda: program.poll() is not None), "it waits at exit for the pipe's writer")
