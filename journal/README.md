@@ -331,6 +331,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-09](bug-lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](bug-lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
 | [lead-26](bug-lead-26-import-revives-erased.md) | an import that is under way brings an erased value back | fixed |
+| [lead-10](bug-lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | fixed |
+| [lead-15](bug-lead-15-folder-name-not-utf-8.md) | a runner in a folder whose name is not UTF-8 spends every job's attempts | fixed |
+| [lead-27](bug-lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
+| [lead-28](bug-lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
+| [lead-29](bug-lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
+| [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | open |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
 | [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
@@ -477,3 +483,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ending-02](bug-ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](bug-ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
 | [oncall-04](bug-oncall-04-late-uploads-undo-an-erasure.md) | a snapshot, seal or merge that is under way uploads an erased value again | fixed |
+| [large-01](bug-large-01-dead-guest.md) | a large writer that was once paused, and is then killed, stops every writer for 20 s | open |
