@@ -14,4 +14,6 @@ the backup there needs those objects. If the mover is killed or cut off just the
 
 Cost: One more listing, in such a move.
 
+Later: oncall-01 and oncall-02 were gaps in this fix.
+
 Test: `tests/copies/test_erasure_during_a_move.py`.

@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 from maintenance.test_erasure import SECRET
-from places import start_at
+from places import FAR, start_at
 from test_erasure_after_recovery import erase, holding
+from test_job_output import outputs, run_job
 from test_left_out import idle
-from upkeep_helpers import records, until
+from upkeep_helpers import fill, head_of, records, until
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -40,3 +41,41 @@ async def test_the_new_place_drops_what_was_erased_after_it_was_copied(is_resume
         joined = (await start_at(world, "c", NEW)).db
         assert await records(joined) == expected
         await joined.verify(bucket=True)
+
+
+@virtual
+async def test_the_new_place_drops_what_a_pass_that_an_erasure_overtook_had_copied():
+    with World() as world:
+        a, mover = await idle(world, "a", "mover")
+        await a.db.put("token", SECRET)
+        while not head_of(world).index.segments:
+            await fill(a.db, 50)
+        await a.db.snapshot()
+        place = world.bucket.place(NEW)
+        held = world.bucket.inject("hold", "GET", "lineages/", client="mover", when=lambda key: "/parts/" in key)
+        moving = mover.spawn(mover.db.move(NEW))
+        await held.reached()
+        assert holding(place)
+        await a.run(erase(a.db))
+        world.bucket.heal()
+        await moving
+        assert not holding(place)
+        await (await start_at(world, "c", NEW)).db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("endpoint", [None, FAR])
+@virtual
+async def test_the_new_place_drops_the_output_of_a_job_that_was_deleted_after_it_was_copied(endpoint):
+    with World() as world:
+        a, mover = await idle(world, "a", "mover")
+        await run_job(world, "deleted")
+        deleted = outputs(world.bucket)
+        await run_job(world, "kept")
+        kept, place = outputs(world.bucket).keys() - deleted, world.bucket.place(NEW, endpoint)
+        held = world.bucket.inject("hold", "LIST", "inbox/", count=1, when=lambda _: bool(outputs(place)))
+        moving = mover.spawn(mover.db.move(NEW, endpoint=endpoint))
+        await held.reached()
+        await a.run(a.db.jobs.delete("deleted"))
+        held.release()
+        await moving
+        assert deleted and kept and outputs(place).keys() == kept

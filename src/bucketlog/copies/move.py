@@ -2,7 +2,7 @@
 
 1. Back it up to the new place, beside writers, until almost nothing is lacking.
 2. Swap the old `head` for a forwarding address, which also holds that `head`. No later round can be made there.
-3. Copy what is still lacking, jobs' output too, and hand over the heartbeats.
+3. Copy what is still lacking, jobs' output too, seal the rounds that only `head` has, and hand over the heartbeats.
 4. Swap the backup's `head` for a live one, one round further on. That round raises the floor past every upload to the
    old place, so a writer that follows uploads its objects again.
 5. Take that last `head` out of the forwarding address.
@@ -34,6 +34,7 @@ from bucketlog.protocol.places import Forward, Handover, Home, closed_head, hand
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
+from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
@@ -158,15 +159,24 @@ class _Mover:
         if to.bucket.endpoint == self._old.bucket.endpoint:
             with suppress(Error):  # any later command follows too
                 await self._checkout.sync()
+        await self._drop_pruned_outputs()
         return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
+
+    async def _drop_pruned_outputs(self) -> None:
+        """A job may have been deleted after its output was copied."""
+        to = self._to
+        try:
+            if listed := [entry.key for entry in await to.whole_listing(names.OUTPUTS)]:
+                await to.delete(await self._env.offload(partial(output.pruned_in, self._checkout.view(), listed)))
+        except Error as error:
+            logger.warning("Delete again any job that was deleted during the move to %s: %s", to.bucket.url, error)
 
     async def _finish(self, fences: Sequence[Fence]) -> Position:
         """Gives a position at which the store has been live at the new place."""
-        to, home, pruned_to = self._to, None, None
+        to, home = self._to, None
         try:
             if not (handover := await self._handover()):
-                await self._copier.prune(first := await self._copier.back_up(reopens=True))
-                pruned_to = first.index.floor
+                await self._copier.prune(await self._copier.back_up(reopens=True))
                 posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
                 await to.delete(posts)  # that another tool copied
                 home, handover = await new_home(to), await self._close(fences)
@@ -175,8 +185,7 @@ class _Mover:
         last = HeadBytes(handover.head).whole()
         with suppress(_Open):
             await self._open(last, handover, home or await self._resume(last))
-        if pruned_to != last.index.floor:
-            await _drop_collected(to, last)
+        await _drop_collected(to, last)
         return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
 
     async def _handover(self) -> Handover | None:
@@ -265,18 +274,31 @@ class _Mover:
     async def _open(self, last: Head, handover: Handover, home: Home) -> None:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
         at, to = last.position, self._to
-        found = await self._hand_over(last, handover.heartbeats)
-        id, index = new_id(at.round, 1, self._env.random), replace(last.index, home=home, floor=at.round + 1)
-        body = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning).encode()
-        while await to.swap(names.HEAD, body, found.replaces):
+        found, index = await self._hand_over(last, handover.heartbeats)
+        id, index = new_id(at.round, 1, self._env.random), replace(index, home=home, floor=at.round + 1)
+        opened = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning)
+        while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
+        spare = names.spare(at.lineage, opened.position.round, at.chain)
+        with suppress(Unavailable):  # the next writer would
+            await to.create(spare, encode_segment(spare, at.store_id, opened.frames[-1:])[1])
 
-    async def _hand_over(self, last: Head, heartbeats: list[str]) -> Standing:
+    async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[Standing, Index]:
         """Copy the rest, and mark the heartbeats. However long it is paused, it replaces none after the opening."""
         round, store_id = last.position.round, self._checkout.store_id
         markers = {self._old: departure, self._to: arrival}
         etags: dict[tuple[BucketClient, str], str] = {}
         found: list[Standing] = []
+        index = last.index
+
+        async def seal() -> None:
+            """Their spares stay behind."""
+            nonlocal index
+            if frames := last.unsealed():
+                key = names.new_object("segments", last.position, self._env.random)
+                segment, data = encode_segment(key, store_id, frames)
+                await self._to.create(key, data)
+                index = index.with_sealed(segment) or index
 
         async def survey(client: BucketClient) -> None:
             etags.update({(client, entry.key): entry.etag for entry in await client.listing(names.HEARTBEATS)})
@@ -292,8 +314,8 @@ class _Mover:
             found.append(await self._require_waiting(round))
             await in_lanes([(client, key) for key in heartbeats for client in markers], mark, _HEARTBEAT_LANES)
 
-        await run_all([self._copier.copy(last), self._copy_last_outputs(), mark_all()])
-        return found[0]
+        await run_all([self._copier.copy(last), self._copy_last_outputs(), seal(), mark_all()])
+        return found[0], index
 
     async def _copy_last_outputs(self) -> None:
         """Listing all of them again would lengthen the pause with every job that the ledger keeps."""
