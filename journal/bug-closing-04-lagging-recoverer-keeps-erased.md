@@ -1,15 +1,21 @@
 # closing-04: `recover --to` keeps erased values if its checkout slept through the erasure
 
-State: open
+State: fixed
 
 Found by: a tester of the last fixes, a model.
 
 Showed: After an erasure and a loss of `head`, a checkout that was behind recovered onto a backup, or a place that the
 store had moved from. It exited 0, and the value was in objects of the live prefix. No record came back.
 
-Cause: By the code, the fixes of operator-04 and rescue-03 take the history's start from the checkout before the
-salvage, and from indexes. With `head` gone, neither shows the erasure.
+Cause: The fixes of operator-04 and rescue-03 took the history's start from the checkout before the salvage, and from
+indexes. With `head` gone, neither shows the erasure.
 
-Why it is open: It was found too late for a fix to be tried.
+Fix: The recovery also reads the trail at each of the store's other places. Only a collection leaves receipts there, and
+the newest is of the round at which the history began.
 
-Test: `tests/known_issues/test_open_erasure_bugs.py`.
+Cost: One GET at each of those places. If a trail cannot be read, `recover --to` a used place needs `--discard`.
+
+Limit: If the trail is lost too, nothing shows that there was an erasure.
+
+Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased`, in
+`tests/copies/test_erasure_after_recovery.py`.

@@ -15,6 +15,6 @@ has landed.
 
 Cost: A recovery that leaves commits out deletes nothing, since the backup may be their last copy, and its report says
 to erase again. A recovery that is killed just after its swap needs that too. A checkout that never heard of the erasure
-cannot repeat it. A recovery at a place that the store had left is rescue-03.
+is closing-04. A recovery at a place that the store had left is rescue-03.
 
 Test: `tests/copies/test_erasure_after_recovery.py`, and the last two in `tests/copies/test_job_output.py`.

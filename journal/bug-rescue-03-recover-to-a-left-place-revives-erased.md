@@ -10,12 +10,17 @@ No read showed it.
 Cause: The fix of operator-04 compared histories only where the target had a whole `head`.
 
 Fix: It also compares with the last `head` that a move keeps at the place that it closes, and deletes as for a backup.
+A place that a recovery closed, and a first backup that never finished, have no such `head`. Their objects are deleted
+if a collection has since let go of a later round, which would have deleted them at the store's own place. The trail
+shows that, and so does a history that begins later by less than a recovery's jump.
 
-Still open: a place that a recovery closed, and by the code a first backup that never finished. Neither has a `head`
-that says what its objects are. They may be the last copy of commits that the earlier recovery left out, so deleting
-them unasked would trade this for lost data.
+Still open: the store was recovered once more, and then lost with its trail. The start of its history then says nothing
+of an erasure before that recovery. The objects may be the last copy of commits that the first recovery discarded, so
+deleting them unasked would trade this for lost data. They stay, as do remains with no `head` at all, and the report
+says to erase again. A system record of the last erasure would close it, but is a change of format.
 
 Cost: The history at that old place goes, once the store's own begins after it.
 
-Test: `test_a_recovery_at_a_place_that_the_store_moved_from_drops_only_what_was_erased_since`, in
-`tests/copies/test_erasure_after_recovery.py`. The rest is in `tests/known_issues/test_open_erasure_bugs.py`.
+Limit: A first backup that was cut off between an erasure's `snapshot` and its `gc` looks as new as the history.
+
+Test: `tests/copies/test_erasure_after_recovery.py`. The rest is in `tests/known_issues/test_open_erasure_bugs.py`.

@@ -10,6 +10,7 @@ from test_left_out import idle
 from upkeep_helpers import joined_records, records, spares_in
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.protocol.places import backup_head
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -198,3 +199,107 @@ async def test_an_erasure_that_was_paused_for_hours_takes_no_later_snapshot_for_
             await erasing
         await a.db.verify(bucket=True)
         assert await joined_records(world) == await records(a.db)
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@pytest.mark.parametrize("errand", ["move", "backup"])
+@virtual
+async def test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased(errand, is_erased):
+    with World() as world:
+        [a] = await idle(world, "a")
+        await a.db.put("token", SECRET)
+        await a.db.snapshot()
+        await a.run(getattr(a.db, errand)(NEW))
+        live, target = (NEW, HOME) if errand == "move" else (HOME, NEW)
+        asleep = await start_at(world, "asleep", live, follow=False)
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        await asyncio.sleep(5)
+        world.bucket.place(live).delete("head")
+        await recover_to(asleep, target)
+        assert bool(holding(world.bucket.place(target))) != is_erased
+        joined = (await start_at(world, "c", target)).db
+        assert not (await joined.get("token")).exists
+        await joined.verify(bucket=True)
+
+
+async def recovered_away(world, is_interrupted=False):
+    """The first place has no `head` that says what its objects are."""
+    [a] = await idle(world, "a")
+    await a.db.put("token", SECRET)
+    await a.db.snapshot()
+    await asyncio.sleep(5)
+    world.bucket.delete("head")
+    if is_interrupted:
+        world.bucket.inject("internal", "PUT", "head", when=lambda _: "head" in world.bucket.objects)
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(a, NEW, timeout=3)
+        world.bucket.heal()
+    await recover_to(a, NEW)
+    return await start_at(world, "a", NEW, follow=False)
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@pytest.mark.parametrize(("recoveries", "loss"), [(1, "everything"), (2, "head")])
+@virtual
+async def test_a_recovery_at_a_place_that_a_recovery_closed_drops_only_what_was_erased(recoveries, loss, is_erased):
+    with World() as world:
+        a, place = await recovered_away(world), world.bucket.place(NEW)
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        for _ in range(recoveries - 1):
+            place.delete("head")
+            await recover_to(a, None)
+        expected = await records(a.db)
+        place.delete("head") if loss == "head" else place.objects.clear()
+        await recover_to(a, HOME)
+        assert bool(holding(world.bucket)) != is_erased
+        joined = (await start_at(world, "c", HOME)).db
+        assert await records(joined) == expected
+        await joined.verify(bucket=True)
+
+
+@virtual
+async def test_a_recovery_that_was_run_twice_is_not_taken_for_an_erasure():
+    with World() as world:
+        a = await recovered_away(world, is_interrupted=True)
+        await a.db.delete("token")
+        before = set(world.bucket.keys("lineages/"))
+        world.bucket.place(NEW).objects.clear()
+        await recover_to(a, HOME)
+        assert before <= set(world.bucket.keys("lineages/"))
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@virtual
+async def test_a_recovery_onto_an_unfinished_first_backup_drops_only_what_was_erased(is_erased):
+    with World() as world:
+        a, place = await backed_up(world)
+        place.write("head", backup_head(a.db._checkout.store_id))
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        expected = await records(a.db)
+        world.bucket.objects.clear()
+        await recover_to(a, BACKUP)
+        assert bool(holding(place)) != is_erased
+        assert await records((await start_at(world, "c", BACKUP)).db) == expected
+
+
+@virtual
+async def test_a_recovery_to_its_own_place_keeps_the_history_since_an_erasure():
+    with World() as world:
+        a, _ = await backed_up(world)
+        await a.run(erase(a.db))
+        await asyncio.sleep(5)
+        before = set(world.bucket.keys("lineages/"))
+        world.bucket.write("head", backup_head(a.db._checkout.store_id))  # as an interrupted one leaves it
+        assert "erased" not in (await recover_to(a, HOME)).finding.lower()
+        assert before <= set(world.bucket.keys("lineages/"))
+
+
+@virtual
+async def test_remains_that_may_be_another_stores_are_not_deleted():
+    with World() as world:
+        a, place = await backed_up(world)
+        place.delete("head")
+        await a.run(erase(a.db))
+        world.bucket.objects.clear()
+        assert "gc --keep-history 0" in (await recover_to(a, BACKUP, force=True)).finding
+        assert holding(place)

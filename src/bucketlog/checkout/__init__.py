@@ -31,6 +31,7 @@ from bucketlog.replica.rounds import read_segment as read_segment
 from bucketlog.replica.spares import spares_of_unsealed as spares_of_unsealed
 from bucketlog.replica.trail import Stretch as Stretch
 from bucketlog.replica.trail import extend_trail as extend_trail
+from bucketlog.replica.trail import read_collected_rounds as read_collected_rounds
 from bucketlog.replica.trail import read_stretches as read_stretches
 from bucketlog.writer.doubts import as_errand as as_errand
 from bucketlog.writer.doubts import left_in_doubt as left_in_doubt

@@ -72,6 +72,11 @@ async def read_stretches(client: BucketClient, store_id: bytes) -> list[Stretch]
     return (await _read(client, store_id)).stretches
 
 
+async def read_collected_rounds(client: BucketClient, store_id: bytes) -> list[int]:
+    """The newest that collections have let go, of any history. A recovery leaves no receipts."""
+    return [receipt.round for receipt in (await _read(client, store_id)).receipts]
+
+
 async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, receipts: Sequence[Receipt] = ()) -> None:
     async def attempt() -> Stored | Unknown:
         found = await client.bucket.get(TRAIL, timeout_s=REQUEST_TIMEOUT_S)

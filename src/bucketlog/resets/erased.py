@@ -8,12 +8,24 @@ from bucketlog.errors import Corrupt, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Forward, forward_in, handover_in
+from bucketlog.protocol.position import RECOVERY_GAP
 
 
 def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
     """Whether it may hold history that the store dropped before its time. The store's begins at `history_round`."""
     later = (ref.position.time for ref in copy.index.snapshots if ref.position.round >= history_round)
     return copy.index.history_round < history_round and next(later, math.inf) > kept_since
+
+
+def was_collected_past(round: int, history_round: int, collected_round: int) -> bool:
+    """A recovery also starts the history again, but leaves what came before it, which may be all that it discarded."""
+    return round < collected_round or round < history_round < round + RECOVERY_GAP
+
+
+async def last_round_at(client: BucketClient, held_round: int) -> int | None:
+    """By the names of its objects. Those past the local copy have been read, or are an unfinished recovery's."""
+    rounds = (names.round_of(entry.key) for entry in await client.whole_listing(names.LINEAGES))
+    return max((round for round in rounds if round is not None and round <= held_round), default=None)
 
 
 async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:

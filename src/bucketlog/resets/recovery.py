@@ -21,6 +21,7 @@ from bucketlog.checkout import (
     note_departure,
     note_whereabouts,
     original_of,
+    read_collected_rounds,
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.history import setting
@@ -35,7 +36,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
-from bucketlog.resets.erased import delete_before, holds_erased, kept_by_move
+from bucketlog.resets.erased import delete_before, holds_erased, kept_by_move, last_round_at, was_collected_past
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_lineages import noted_in, noting
@@ -186,13 +187,10 @@ class _Recovery:
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
         if target.copy_of and found.head:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
-            self._note_erasures(found.head)
-        elif found.forward:
-            try:
-                if left_behind := target.last_head or await kept_by_move(to, found.forward):
-                    self._note_erasures(left_behind)
-            except Unavailable as error:
-                self._do_without(error)
+        try:
+            await self._note_erasures(to, target)
+        except Unavailable as error:
+            self._do_without(error)
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
             self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
@@ -319,15 +317,36 @@ class _Recovery:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
 
-    def _note_erasures(self, copy: Head) -> None:
-        known = [index.history_round for index in self._salvage.indexes if index.history_round <= self._held.round]
-        if holds_erased(copy, max([self._history_round, *known]), self._held.time - self._history_s()):
-            self._is_erasing = self._left_out.commit is None
+    async def _note_erasures(self, to: BucketClient, target: Place) -> None:
+        if target.is_live:
+            return
+        held, forward = self._held, target.found.forward
+        copy = target.last_head or (await kept_by_move(to, forward) if forward else None)
+        last = copy.position.round if copy else forward.round if forward else await last_round_at(to, held.round)
+        if last is None:
+            return
+        collected_round = await self._collected_round()
+        known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
+        history_round = max([self._history_round, collected_round, *known])
+        if holds_erased(copy, history_round, held.time - self._history_s()) if copy else last < history_round:
+            is_spent = bool(copy) or was_collected_past(last, history_round, collected_round)
+            self._is_erasing = is_spent and target.found.store_id == held.store_id and self._left_out.commit is None
             self._findings.append(
                 "The store may have erased values since that copy was made, so its objects are deleted."
                 if self._is_erasing
                 else "That copy may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
             )
+
+    async def _collected_round(self) -> int:
+        """With `head` lost, only the trail tells a checkout of a collection that it slept through."""
+        rounds = [0]
+        for place in self._predecessors.places:
+            async with aclosing(place.client()) as old:
+                try:
+                    rounds += await read_collected_rounds(old, self._held.store_id)
+                except Unavailable as error:
+                    self._do_without(error)
+        return max(round for round in rounds if round <= self._held.round)
 
     def _do_without(self, error: Unavailable) -> None:
         """An object that holds no record. A server may never give one that has rotted."""
