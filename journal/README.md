@@ -478,9 +478,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-05](bug-third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
 | [third-06](bug-third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
 | [closing-03](bug-closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
-| [closing-04](bug-closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | open |
+| [closing-04](bug-closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | fixed |
 | [ending-01](bug-ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
 | [ending-02](bug-ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](bug-ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
 | [oncall-04](bug-oncall-04-late-uploads-undo-an-erasure.md) | a snapshot, seal or merge that is under way uploads an erased value again | fixed |
 | [large-01](bug-large-01-dead-guest.md) | a large writer that was once paused, and is then killed, stops every writer for 20 s | open |
+| [oncall-01](bug-oncall-01-erasure-overtakes-a-moves-copying.md) | a value that is erased while a move is copying stays at the new place | fixed |
+| [oncall-02](bug-oncall-02-job-deleted-during-a-move.md) | the output of a job that is deleted during a move stays at the new place | fixed |
+| [oncall-03](bug-oncall-03-move-leaves-the-spares-behind.md) | a move leaves the spares behind | fixed |
