@@ -9,21 +9,24 @@ again.
 
 Cause: Renewals run on a thread of the same process (`leases/side_loop.py`), which needs the GIL.
 
-Fix: A runner of callables starts a stand-in process, and a thread sends it a tick four times a second. While the ticks
-stop and the runner is neither dead nor paused, the stand-in changes the heartbeat of the runner's sole callable, so
-nobody takes that job. That moves no deadline, so safety does not rest on it: the lease still lapses, and the job regains
-it as after an outage. A job that is past its timeout (standin-03), or cancelled and under no limit (standin-11), is let
-go, and a retry of it does not wait for its code.
+Fix: A runner of callables starts a stand-in process, and sends it ticks. While its renewals are starved (standin-01), and
+it is neither dead nor paused, the stand-in changes the heartbeats of its jobs, so nobody takes them. That moves no
+deadline, so safety does not rest on it: the leases still lapse, and the jobs regain them as after an outage. After ten
+TTLs it keeps only a sole callable. A job that is cancelled and under no limit (standin-11) is let go, and a retry of it
+does not wait for its code.
 
-Still open: While several callables run, none is kept. Keeping all of a runner's jobs was tried, and one that hung then
-held the others for ever (standin-05). A series of shorter calls is standin-01.
+Still open: If the GIL is kept for over ten TTLs, the runner's jobs start again, other than a sole callable. A hang looks
+like a long call, so keeping them all without end lets one job hold the others for ever (standin-05). Keeping only the
+culprit needs the GIL's holder, which Python does not tell another process. `/proc` only hints at it: a thread that waits
+for a lock looks the same with the GIL and without.
 
 Cost: One more Python process for each such runner. It needs Linux's `/proc`, and credentials that another process can
-find. A hang with the GIL looks like a long call, so a sole callable with no `timeout` then stays `running` until its
-runner is killed, or it is cancelled and under no limit.
+find. The other jobs of a runner that hangs with the GIL are taken over ten TTLs late, whatever their timeouts. A sole
+callable with no `timeout` stays `running` until its runner is killed, or it is cancelled and under no limit.
 A `db.lease` block outside a job is not covered, as the manual says.
 
 Later: This fix also brought standin-04, standin-07, standin-08 and standin-09.
 
-Test: `test_a_call_that_keeps_the_gil_costs_no_job` and the two after it, in `tests/cli/test_cli_blocked_runners.py`. For
+Test: `test_a_call_that_keeps_the_gil_costs_no_job`, the two after it and
+`test_a_call_that_keeps_the_gil_beside_another_callable_costs_neither_job`, in `tests/cli/test_cli_blocked_runners.py`. For
 the rest, `test_a_call_that_keeps_the_gil_beside_another_callable_costs_no_lease`, in `tests/known_issues/`, expected to fail.

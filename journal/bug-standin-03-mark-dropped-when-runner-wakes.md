@@ -1,20 +1,22 @@
 # standin-03: a job that keeps the GIL past its timeout starts beside itself
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
 Showed: The stand-in timed out a thread that kept the GIL. When that call returned, a retry started, though the thread
-worked on.
+worked on. After a first fix such a job was let go at its timeout, and another runner started it again.
 
-Cause: On waking, the runner withdrew the timeout, and the stand-in took that for the code's end.
+Cause: On waking, the runner withdrew the timeout, and the stand-in took that for the code's end. Timing out each overdue
+job under a kept GIL failed innocent ones (standin-04), so that was dropped.
 
-Fix: The stand-in keeps its lock until the code ends. But it now times out only code that blocks the loop: under a kept
-GIL it failed innocent jobs (standin-04), since any thread may be the one that keeps it. Keeping such a job without end
-brought standin-05. So a job that keeps the GIL past its timeout is let go, and starts again as in 0.2.0.
+Fix: The stand-in keeps its lock until the code ends. Under a kept GIL it times out only a runner's sole callable, once it
+has kept that alone for a TTL and the job is a TTL overdue. Only time under a lease, or in which it kept the job alone,
+counts. What happens among several callables is in job-10.
 
-Cost: None against 0.2.0.
+Cost: As with any thread, a job that has a retry left, or a turn under a limit, stays `running` until its code ends. A
+sole callable is also timed out if it is a thread of the program, and no job, that keeps the GIL.
 
-Test: `test_a_retry_still_waits_once_the_blocked_runner_has_woken` in `tests/cli/test_cli_blocked_runners.py`. For the
-rest, `test_a_job_that_keeps_the_gil_past_its_timeout_is_not_started_beside_itself`, in `tests/known_issues/`, expected
-to fail.
+Test: `test_a_retry_still_waits_once_the_blocked_runner_has_woken` and
+`test_a_job_that_keeps_the_gil_past_its_timeout_times_out_and_its_retry_waits_for_it`, in
+`tests/cli/test_cli_blocked_runners.py`.

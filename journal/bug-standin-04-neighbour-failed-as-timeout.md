@@ -9,8 +9,8 @@ Showed: While one callable kept the GIL past the TTL, another of that runner was
 Cause: The stand-in timed out every overdue callable by the wall clock, and cannot tell the culprit. It came with the
 fix to job-10.
 
-Fix: It times out nothing while the GIL is kept, and acts only for a runner's sole callable.
+Fix: While the GIL is kept, it times out only a runner's sole callable (standin-03).
 
-Cost: Parts of job-10 and hang-17 are open again.
+Cost: Part of job-10 is open again.
 
 Test: `test_a_job_is_not_timed_out_for_a_neighbour_that_keeps_the_gil` in `tests/cli/test_cli_blocked_runners.py`.

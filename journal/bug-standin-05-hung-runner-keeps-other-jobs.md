@@ -8,9 +8,9 @@ Showed: A callable hung with the GIL. Its runner's other job, a frozen command, 
 
 Cause: The stand-in kept every job of the runner, without limit. It came with the fix to job-10.
 
-Fix: It keeps only a runner's sole callable, and only until that job's timeout.
+Fix: After ten TTLs it keeps only a runner's sole callable.
 
 Cost: Part of job-10 is open again.
 
-Test: `test_the_other_jobs_of_a_runner_that_hangs_with_the_gil_are_taken_over` and
-`test_a_job_that_hangs_with_the_gil_is_kept_only_until_its_timeout` in `tests/cli/test_cli_blocked_runners.py`.
+Test: `test_the_other_jobs_of_a_runner_that_hangs_with_the_gil_are_taken_over` in
+`tests/cli/test_cli_blocked_runners.py`.

@@ -39,6 +39,13 @@ async def blocks_the_loop_and_runs_on(job):
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.sleep(0.05)
 
+def keeps_the_gil_again_and_again(job):
+    with open("starts", "a") as starts:
+        print("blocking", file=starts)
+    while not os.path.exists("end"):
+        ctypes.PyDLL(None).usleep(500_000)
+    return {"add": {"total": 1}}
+
 def forks_and_execs(job):
     if os.fork() == 0:
         block(ctypes.CDLL)
@@ -75,6 +82,42 @@ code = {"function": small} if sys.argv[1] == "callable" else {"command": ["sh", 
 with bucketlog.open() as db:
     db.work({"hog": hog, "small": bucketlog.JobDefinition(**code, timeout=int(sys.argv[3]))}, ttl=4, concurrency=2)
 """
+# Its job `victim` needs only one more turn of the loop when `culprit` blocks that.
+CROWDED_LOOP = """
+import asyncio, sys
+import bucketlog
+
+async def main():
+    has_started, has_blocked = asyncio.Event(), asyncio.Event()
+
+    async def block():
+        await has_started.wait()
+        has_blocked.set()
+        open("gate").read()
+
+    async def culprit(job):
+        await (asyncio.create_task(block()) if sys.argv[1] == "in a task" else block())
+
+    async def victim(job):
+        has_started.set()
+        await has_blocked.wait()
+
+    jobs = {job.__name__: bucketlog.JobDefinition(function=job, timeout=8) for job in (culprit, victim)}
+    async with bucketlog.aio.open() as db:
+        await db.work(jobs, ttl=4, concurrency=2)
+
+asyncio.run(main())
+"""
+WITHOUT_SETSID = """
+import os
+
+def posix_spawn(*arguments, setsid=False, spawn=os.posix_spawn, **options):
+    if setsid:
+        raise NotImplementedError("posix_spawn: setsid unavailable on this platform")
+    return spawn(*arguments, **options)
+
+os.posix_spawn = posix_spawn
+"""
 # It adopts orphans, as a container's first process does.
 BRIEF_RUNNER = """
 import ctypes, os, time
@@ -93,11 +136,11 @@ except ChildProcessError:
 """
 
 
-def start_blocked(cli, teammate, function, timeout_s=3600, limit=0):
+def start_blocked(cli, teammate, function, timeout_s=3600, limit=0, prelude=""):
     """Gives the blocked runner, and starts another beside it."""
     os.mkfifo(cli.folder / "gate")
     teammate.jobs.submit("task", "one")
-    runner = cli.start(command=[sys.executable, "-c", RUNNER, function, str(timeout_s), str(limit)])
+    runner = cli.start(command=[sys.executable, "-c", prelude + RUNNER, function, str(timeout_s), str(limit)])
     until(lambda: (cli.folder / "starts").exists() and starts(cli))
     define(cli, task=script("echo again >> starts"), other=script("true"))
     cli.start("work")
@@ -122,8 +165,9 @@ def stand_ins(cli):
     return [process for process in Path("/proc").glob("[0-9]*") if b"api.stand_in" in words(process)]
 
 
-def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate):
-    runner = start_blocked(cli, teammate, "keeps_the_gil")
+@pytest.mark.parametrize("prelude", ["", WITHOUT_SETSID], ids=["plain", "as on conda"])
+def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate, prelude):
+    runner = start_blocked(cli, teammate, "keeps_the_gil", prelude=prelude)
     assert teammate.jobs.wait("one", 25).state == "running"  # a takeover would have come by then
     unblock(cli)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
@@ -178,9 +222,33 @@ def test_a_retry_still_waits_once_the_blocked_runner_has_woken(cli, teammate):
     until(lambda: len(starts(cli)) == 2)
 
 
-def test_a_job_that_hangs_with_the_gil_is_kept_only_until_its_timeout(cli, teammate):
+@pytest.mark.parametrize("where", ["itself", "in a task"])
+def test_of_several_jobs_only_the_one_that_blocks_the_loop_is_timed_out(cli, teammate, where):
+    os.mkfifo(cli.folder / "gate")
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("victim", "culprit")])
+    cli.start(command=[sys.executable, "-c", CROWDED_LOOP, where])
+    assert outcomes(teammate.jobs.wait("culprit", PATIENCE_S)) == ["timeout"]
+    assert teammate.jobs.wait("victim", 5).state == "running"
+    unblock(cli)
+    assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
+
+
+def test_a_job_that_keeps_the_gil_past_its_timeout_times_out_and_its_retry_waits_for_it(cli, teammate):
     start_blocked(cli, teammate, "keeps_the_gil", timeout_s=3)
-    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    teammate.jobs.retry("one")
+    assert teammate.jobs.wait("one", 15).state == "pending" and starts(cli) == ["blocking"]
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+    assert not teammate.get("total").exists
+
+
+def test_a_series_of_calls_that_keep_the_gil_costs_no_job(cli, teammate):
+    start_blocked(cli, teammate, "keeps_the_gil_again_and_again")
+    assert teammate.jobs.wait("one", 40).state == "running"  # a takeover would have come by then
+    (cli.folder / "end").touch()
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
+    assert (starts(cli), teammate.get("total").value) == (["blocking"], 1)
 
 
 def start_crowded(cli, teammate, kind, hog_s, timeout_s):
@@ -192,6 +260,14 @@ def start_crowded(cli, teammate, kind, hog_s, timeout_s):
 def test_a_job_is_not_timed_out_for_a_neighbour_that_keeps_the_gil(cli, teammate):
     start_crowded(cli, teammate, "callable", hog_s=22, timeout_s=12)
     assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["done"]
+
+
+def test_a_call_that_keeps_the_gil_beside_another_callable_costs_neither_job(cli, teammate):
+    start_crowded(cli, teammate, "callable", hog_s=22, timeout_s=600)
+    define(cli, hog=script("touch again"), small=script("touch again"))
+    cli.start("work")
+    assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in ("hog", "small")] == [["done"], ["done"]]
+    assert not (cli.folder / "again").exists()
 
 
 @pytest.mark.parametrize("kind", ["callable", "command"])

@@ -143,6 +143,7 @@ class LiveAttempt:
     async def see_through(self, find_next: NextFinder) -> None:
         """Run the job that it has claimed, and save how that ended."""
         self._find_next = find_next
+        self._runner.executor.stand_in.watch(self._custody)
         try:
             await self._run_and_save()
         except BaseException:
@@ -187,6 +188,7 @@ class LiveAttempt:
             self._custody.tenure.end("its job has ended")
 
     def _leave_slot(self) -> None:
+        self._runner.executor.stand_in.forget(self._custody)
         self._end_fences()
         if straggler := self._marking or self._ending.straggler:
             self.phase = Phase.STRAGGLING

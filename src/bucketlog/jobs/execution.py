@@ -21,7 +21,7 @@ from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
 from bucketlog.jobs.relay import Echo, Relay
 from bucketlog.jobs.result_file import ResultFile, split_result
-from bucketlog.jobs.stand_in import StandIn
+from bucketlog.jobs.stand_in import StandIn, calling_job
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.blocks import Block
@@ -169,6 +169,7 @@ class Executor:
             nonlocal is_in_thread, unstarted
             if not await tenure.goes_on_after(0):
                 return
+            calling_job.set(job.id)
             try:
                 with on_clock(tenure.clock), inside(block := new_block(self._checkout, tenure)):
                     ending.block = block

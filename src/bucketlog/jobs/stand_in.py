@@ -4,6 +4,7 @@ The runner only sends it signs of life, which say what it is calling. `standing_
 """
 
 import asyncio
+import gc
 import os
 import socket
 import sys
@@ -11,13 +12,15 @@ import threading
 import time
 import weakref
 from contextlib import suppress
-from typing import Final
+from contextvars import Context, ContextVar
+from typing import Any, Final
 
 import msgspec
 from msgspec import Struct
 
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import Checkout
+from bucketlog.jobs.custody import Custody
 
 TICK_S: Final = 0.25
 _DETACHING: Final = 'exec 3<&0; "$@" <&3 3<&- &'  # a job may wait for all of its process's children
@@ -28,6 +31,7 @@ hang_up = select.poll()
 hang_up.register(0, select.POLLRDHUP)
 hang_up.poll(500) or os.execv(sys.argv[1], sys.argv[1:])
 """
+calling_job: Final = ContextVar[str]("bucketlog_calling_job")  # its id, in its callable's task and those that it starts
 
 
 class Principal(Struct, frozen=True):
@@ -55,8 +59,9 @@ class Tick(Struct, frozen=True):
 
     at: float
     is_from_loop: bool
-    oldest: Call | None
-    is_alone: bool  # no other callable is running
+    renewed_at: float  # of the job's lease that has gone longest without
+    calling: list[int]  # the generation of each call
+    suspect: Call | None  # the only call, or else the one whose task the loop is running
 
 
 class StandIn:
@@ -66,9 +71,19 @@ class StandIn:
         self._checkout, self._runner, self._ttl_s = checkout, runner, ttl_s
         self._socket: socket.socket | None = None
         self._calls: dict[str, Call] = {}
+        self._custodies: set[Custody] = set()
+        self._loop = asyncio.get_running_loop()
         self._lock = threading.RLock()
         is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
         self._is_possible = sys.platform == "linux" and is_python and isinstance(checkout.bucket, S3Bucket)
+
+    def watch(self, custody: Custody) -> None:
+        with self._lock:
+            self._custodies.add(custody)
+
+    def forget(self, custody: Custody) -> None:
+        with self._lock:
+            self._custodies.discard(custody)
 
     def note(self, call: Call) -> None:
         """Before the callable starts, since it may keep the GIL from its first line, and whenever it goes on."""
@@ -100,12 +115,23 @@ class StandIn:
     def _tick(self, is_from_loop: bool = False) -> None:
         """Never blocks."""
         with self._lock, suppress(OSError):  # it is behind
-            tick = Tick(time.monotonic(), is_from_loop, next(iter(self._calls.values()), None), len(self._calls) == 1)
             try:
                 if self._socket:
-                    self._socket.send(msgspec.json.encode(tick), socket.MSG_NOSIGNAL)
+                    self._socket.send(msgspec.json.encode(self._new_tick(is_from_loop)), socket.MSG_NOSIGNAL)
             except ConnectionError:
                 self._close_socket()
+
+    def _new_tick(self, is_from_loop: bool) -> Tick:
+        renewals = [custody.lease.deadline.renewed_at.uptime for custody in self._custodies]
+        now, unrenewed_s = time.monotonic(), self._checkout.env.now() - min(renewals) if renewals else 0.0
+        calling = [call.generation for call in self._calls.values()]
+        return Tick(now, is_from_loop, now - unrenewed_s, calling, self._suspect())
+
+    def _suspect(self) -> Call | None:
+        if len(self._calls) == 1:
+            return next(iter(self._calls.values()))
+        task = asyncio.current_task(self._loop)
+        return self._calls.get(_context_of(task).get(calling_job, "")) if task else None
 
     def _close_socket(self) -> None:
         with self._lock:
@@ -128,7 +154,10 @@ class StandIn:
             files = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
             silence = [(os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_WRONLY, 0) for number in (1, 2)]
             argv = ["/bin/sh", "-c", _DETACHING, "sh", sys.executable, "-ISc", _WAITING, *python]
-            shell = os.posix_spawn(argv[0], argv, os.environ, file_actions=[*files, *silence], setsid=True)
+            try:
+                shell = os.posix_spawn(argv[0], argv, os.environ, file_actions=[*files, *silence], setsid=True)
+            except NotImplementedError:  # a Python that was built for an old C library, as conda-forge's is
+                shell = os.posix_spawn(argv[0], argv, os.environ, file_actions=[*files, *silence], setpgroup=0)
             self._socket = ours
             _started.add(self)
             with suppress(ChildProcessError):
@@ -153,6 +182,12 @@ class StandIn:
             time.sleep(TICK_S)
         with suppress(ChildProcessError):  # it is a child only of a runner that adopts orphans, as process 1 does
             os.waitpid(-group, 0)
+
+
+def _context_of(task: asyncio.Task[Any]) -> Context:
+    """`Task.get_context` came with Python 3.12."""
+    referents = [task.get_context()] if hasattr(task, "get_context") else gc.get_referents(task)
+    return next((each for each in referents if isinstance(each, Context)), Context())
 
 
 _started: Final = weakref.WeakSet[StandIn]()

@@ -1,9 +1,12 @@
 """What a runner's stand-in does. Safety rests on none of it.
 
-It acts only for a runner's sole callable, since among several it cannot tell the one that blocks from its victims.
-While no thread of the runner can run, it changes that job's heartbeat until its timeout, so that nobody takes it over.
-That moves no deadline: the lease still lapses, and the runner takes a new one when it is back, as after an outage.
-While only the runner's loop is blocked, the lease is being renewed, so it ends the job if that runs past its timeout.
+A runner is *starved* while its loop runs late and a job's renewal is overdue. The stand-in then *keeps* its jobs: it
+changes their heartbeats, so that nobody takes them over. That moves no deadline: the leases still lapse, and the runner
+takes new ones when it is back, as after an outage. A hang looks like a long call, so after `_PATIENCE_TTLS` it keeps
+only a sole callable.
+
+It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so of a starved runner
+that can only be a sole callable.
 """
 
 import asyncio
@@ -29,10 +32,11 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.tasks import stop
 
-_LONGEST_MESSAGE_BYTES: Final = 4096
-_SHORTEST_SILENCE_S: Final = 3 * TICK_S
+_LONGEST_MESSAGE_BYTES: Final = 1 << 16
+_LEAST_LATENESS_S: Final = 0.1
+_PATIENCE_TTLS: Final = 10
 _OWN_PAUSE_S: Final = 2.0  # after which it was probably paused along with the runner
-_KEEPING, _TIMING_OUT = "keeping", "timing out"
+_KEEPING: Final = "keeping"
 _FOREIGN_COUNTERS: Final = 1 << 63  # the holder's own start at 1
 
 
@@ -42,8 +46,13 @@ class StandingIn:
         self._open_checkout = open_checkout
         self._checkout: Checkout | None = None
         self._opening = asyncio.Lock()
-        self._last = Tick(time.monotonic(), is_from_loop=False, oldest=None, is_alone=False)
-        self._loop_heard_at = self._paused_at = -1.0
+        now = time.monotonic()
+        self._last = Tick(now, is_from_loop=False, renewed_at=now, calling=[], suspect=None)
+        self._loop_heard_at = now
+        self._loop_late_at = self._paused_at = self._starved_since = self._starved_at = self._kept_at = -math.inf
+        self._is_starved = False
+        self._kept_alone: Call | None = None
+        self._kept_alone_s = 0.0
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._is_dismissed = False
 
@@ -72,28 +81,39 @@ class StandingIn:
             while not self._is_dismissed:
                 if data := runner.recv(_LONGEST_MESSAGE_BYTES):
                     self._last = tick = msgspec.json.decode(data, type=Tick)
-                    self._loop_heard_at = tick.at if tick.is_from_loop else self._loop_heard_at
+                    if tick.is_from_loop:
+                        self._note_if_late(tick.at)
+                        self._loop_heard_at = tick.at
                 else:
                     self._is_dismissed = True
                     asyncio.get_running_loop().remove_reader(runner)
 
-    def _step(self, now: float) -> None:
-        ttl_s, call = self._principal.ttl_s, self._last.oldest
-        self._tasks = {purpose: task for purpose, task in self._tasks.items() if not task.done()}
-        if not (call and self._last.is_alone):
-            return
-        overdue_s = -math.inf if call.due_at is None else now - call.due_at
-        if now - self._last.at > max(_SHORTEST_SILENCE_S, ttl_s / 6):
-            self._paused_at = now  # its lease lapses, so this time does not count towards a timeout
-            if overdue_s < 0:
-                self._start(_KEEPING, self._keep_job, call)
-        elif min(overdue_s, now - self._loop_heard_at, now - self._paused_at) > ttl_s:
-            self._start(_TIMING_OUT, self._time_out, call)
+    def _note_if_late(self, now: float) -> None:
+        """A renewal waits for the GIL dozens of times, so a small share of the TTL is enough to starve it."""
+        if now - self._loop_heard_at - TICK_S > max(_LEAST_LATENESS_S, self._principal.ttl_s / 100):
+            self._loop_late_at = now
 
-    def _is_calling(self, call: Call) -> bool:
-        """A call that was once alone is the oldest until it ends."""
-        oldest = self._last.oldest
-        return oldest is not None and (oldest.id, oldest.generation) == (call.id, call.generation)
+    def _step(self, now: float) -> None:
+        ttl_s, last = self._principal.ttl_s, self._last
+        self._tasks = {purpose: task for purpose, task in self._tasks.items() if not task.done()}
+        self._note_if_late(now)
+        self._is_starved = now - last.renewed_at > ttl_s / 2 and now - self._loop_late_at < ttl_s / 3
+        if (sole := last.suspect if len(last.calling) == 1 else None) != self._kept_alone:
+            self._kept_alone, self._kept_alone_s = sole, 0.0
+        if self._is_starved:
+            if now - self._starved_at > ttl_s:
+                self._starved_since = now
+            self._starved_at = now
+            is_patient = now - self._starved_since < _PATIENCE_TTLS * ttl_s
+            if is_patient or sole:
+                self._start(_KEEPING, self._keep_jobs, None if is_patient else sole)
+            # Time in which neither process could reach the bucket does not count towards a timeout.
+            call, blocked_s, counted_until = sole, self._kept_alone_s, min(now, last.renewed_at + self._kept_alone_s)
+        else:
+            call, counted_until = last.suspect, now
+            blocked_s = now - max(self._loop_heard_at, self._paused_at, self._starved_at)
+        if call and call.due_at is not None and min(blocked_s, counted_until - call.due_at) > ttl_s:
+            self._start(call.generation, self._time_out, call)
 
     def _start(self, purpose: object, work: Callable[..., Coroutine[Any, Any, None]], *arguments: object) -> None:
         async def run() -> None:
@@ -106,42 +126,47 @@ class StandingIn:
         if purpose not in self._tasks:
             self._tasks[purpose] = asyncio.create_task(run())
 
-    async def _keep_job(self, checkout: Checkout, call: Call) -> None:
-        """With the locks that it holds."""
-        process = checkout.env.author(), self._principal.pid
+    async def _keep_jobs(self, checkout: Checkout, only: Call | None) -> None:
+        """With the locks that they hold."""
+        author = checkout.env.author()
 
-        def is_kept(grant: Grant) -> bool:
-            if grant.name.startswith(JOB_LEASES):
-                return grant.name == job_lease(call.id)
-            return grant.may_be_regained and (grant.holder, grant.pid) == process
+        def is_kept(view: LocalView, id: str) -> bool:
+            entry = ledger.load(view, id) if only is None or only.id == id else None
+            return entry is not None and self._must_keep(view, entry)
 
         def grants(view: LocalView) -> list[Grant]:
-            entry = ledger.load(view, call.id)
-            return list(filter(is_kept, open_grants(view))) if entry and self._must_keep(view, entry) else []
+            own = [grant for grant in open_grants(view) if grant.pid == self._principal.pid and grant.may_be_regained]
+            jobs = [grant for grant in own if grant.name.startswith(JOB_LEASES)]
+            kept = [grant for grant in jobs if is_kept(view, grant.name.removeprefix(JOB_LEASES))]
+            locks = [grant for grant in own if grant.holder == author and not grant.name.startswith(JOB_LEASES)]
+            return kept + locks if kept else []
 
-        kept = await checkout.read(grants, 0)
-        await asyncio.gather(*(self._change_heartbeat(checkout, grant) for grant in kept))
+        if any(await asyncio.gather(*(self._change_heartbeat(checkout, it) for it in await checkout.read(grants, 0)))):
+            now = time.monotonic()
+            self._kept_alone_s += min(now - self._kept_at, self._principal.ttl_s / 3)
+            self._kept_at = now
 
     def _must_keep(self, view: LocalView, entry: ledger.JobEntry) -> bool:
         """A cancelled job is let go, unless the next under its limit would then start beside it."""
         is_ours = entry.claim is not None and entry.claim.runner == self._principal.name
         return is_ours and entry.is_held and (entry.stored.state == "pending" or may_be_overlapped(view, entry.id, 0))
 
-    async def _change_heartbeat(self, checkout: Checkout, grant: Grant) -> None:
-        heartbeat, heard_at = Heartbeat(checkout, grant), self._last.at
+    async def _change_heartbeat(self, checkout: Checkout, grant: Grant) -> bool:
+        heartbeat = Heartbeat(checkout, grant)
         timeout_s, left_s = max(1.0, grant.ttl_s / 10), checkout.env.wait(grant.ttl_s)
-        while left_s() and self._last.at == heard_at:
+        while left_s() and self._is_starved:
             match await heartbeat.read(timeout_s):
                 case Renewed(etag):
                     pass
                 case Unknown(hint):
                     etag = CREATE if hint is Hint.MISSING else ""
                 case _:
-                    return
+                    break
             counter = _FOREIGN_COUNTERS + checkout.env.random.getrandbits(62)
             if etag and isinstance(await heartbeat.renew(counter, etag, timeout_s), Stored):
-                return
-            await asyncio.sleep(TICK_S)
+                return True
+            await asyncio.sleep(max(TICK_S, grant.ttl_s / 30))
+        return False
 
     async def _time_out(self, checkout: Checkout, call: Call) -> None:
         """As the runner would for a thread, which it cannot stop either."""
@@ -149,7 +174,7 @@ class StandingIn:
 
         def ending(view: LocalView) -> Request | None:
             entry, grant = ledger.load(view, id), read_grant(view, job_lease(id))
-            if not (entry and entry.claim and grant and entry.is_held) or self._last.oldest != call:
+            if not (entry and entry.claim and grant and entry.is_held) or self._last.suspect != call:
                 return None
             claim = entry.claim
             if claim.first_generation != call.generation or may_be_overlapped(view, id, call.retries):
@@ -163,12 +188,12 @@ class StandingIn:
             return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
 
         async def end_and_outlast() -> None:
-            while self._is_calling(call):
+            while call.generation in self._last.calling:
                 with suppress(Error):
                     await checkout.update(ending)
                     break
                 await asyncio.sleep(TICK_S)
-            while self._is_calling(call):
+            while call.generation in self._last.calling:
                 await asyncio.sleep(TICK_S)
 
         if await checkout.read(ending, 0) and await (mark := StragglerMark(checkout, id, self._principal.ttl_s)).take():
