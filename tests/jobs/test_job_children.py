@@ -94,6 +94,20 @@ def test_a_runner_that_has_no_thread_for_a_callable_leaves_the_job_to_others(db,
     assert (db.jobs.show("one").state, db.jobs.show("one").attempts) == ("pending", [])
 
 
+def test_a_command_that_uses_up_the_limit_of_processes_is_not_frozen(db, tmp_path, monkeypatch):
+    refuse_threads(monkeypatch, "bucketlog deadlines", (tmp_path / "started").exists)
+    db.jobs.submit("job", "one")
+    outlasting_a_ttl = JobDefinition(command=["sh", "-c", "touch started; sleep 4; true"], timeout=60)
+    db.work({"job": outlasting_a_ttl}, ttl=3, until_idle=True)
+    assert db.jobs.show("one").state == "done"
+
+
+def test_a_command_is_left_to_others_if_no_thread_could_pass_on_its_renewals(db, tmp_path, monkeypatch):
+    refuse_threads(monkeypatch, "bucketlog deadlines", lambda: True)
+    job = run_script(db, "touch started")
+    assert (job.state, job.attempts, (tmp_path / "started").exists()) == ("pending", [], False)
+
+
 @pytest.mark.parametrize("lacking", ["threads", "descriptors"])
 def test_a_result_is_kept_through_a_shortage(db, tmp_path, monkeypatch, lacking):
     refusals = iter([True] * 5)

@@ -122,7 +122,10 @@ class _Supervisor:
         if foreground and command.group is not None:
             self._terminal = Terminal(command.group)
             command.on_pause = self._terminal.on_pause
-        self._relay.start()
+        try:
+            self._relay.start()
+        except RuntimeError as error:
+            raise CannotStart(f"It needs a thread: {error}.") from error
 
     async def wait(self, stop: asyncio.Event, pass_on: asyncio.Future[int] | None) -> Exit:
         command, holding = self._command, self._holding
@@ -196,8 +199,8 @@ def _latest_lease(holding: HeldLease | Tenure) -> HeldLease:
 class _DeadlineRelay:
     """Keeps a command's keeper, deadline file and clock abreast of its leases.
 
-    It has a thread of its own, so that a busy event loop costs no command and a slow disk no renewal. That starts with
-    the first change, which a brief job never sees.
+    It has a thread of its own, so that a busy event loop costs no command and a slow disk no renewal. That starts
+    before the command, which may use up the limit of processes.
     """
 
     def __init__(
@@ -219,7 +222,6 @@ class _DeadlineRelay:
         self._ordered: list[Stamp] = []  # what the keeper's times came from
         self._woken = threading.Event()
         self._lock = threading.Lock()
-        self._unstarted = threading.Lock()  # taken for good by whoever starts the thread
         self._listening = ExitStack()
         self._is_stopped = False
         self._loss: LeaseLost | None = None
@@ -239,17 +241,12 @@ class _DeadlineRelay:
         if isinstance(self._holding, Tenure):
             self._holding.on_change = self.wake
         self._listening.enter_context(_latest_lease(self._holding).deadline.listening(self.wake))
-        if self._step() and self._parents:
-            self.wake()
+        self._env.start_thread("bucketlog deadlines", self._run)
+        self._step()
 
     def wake(self) -> None:
         """Safe from any thread."""
         self._woken.set()
-        if not self._is_stopped and self._unstarted.acquire(blocking=False):
-            try:
-                self._env.start_thread("bucketlog deadlines", self._run)
-            except RuntimeError:  # no thread is to be had just now, and the keeper goes by its last times
-                self._unstarted.release()
 
     def stop(self) -> None:
         with self._lock:
