@@ -246,7 +246,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-14](bug-hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
 | [hang-15](bug-hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
 | [hang-16](bug-hang-16-traced-job.md) | traced job | fixed |
-| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | partly fixed |
+| [hang-17](bug-hang-17-blocked-event-loop.md) | blocked event loop | fixed |
 | [hang-18](bug-hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
 | [hang-19](bug-hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](bug-hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
@@ -428,9 +428,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dates-01](bug-dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts the group out of a shared checkout | fixed |
 | [dates-02](bug-dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
 | [dates-03](bug-dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
-| [standin-01](bug-standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | open |
+| [standin-01](bug-standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | fixed |
 | [standin-02](bug-standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | fixed |
-| [standin-03](bug-standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | partly fixed |
+| [standin-03](bug-standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | fixed |
 | [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
 | [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
 | [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
@@ -487,3 +487,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [oncall-01](bug-oncall-01-erasure-overtakes-a-moves-copying.md) | a value that is erased while a move is copying stays at the new place | fixed |
 | [oncall-02](bug-oncall-02-job-deleted-during-a-move.md) | the output of a job that is deleted during a move stays at the new place | fixed |
 | [oncall-03](bug-oncall-03-move-leaves-the-spares-behind.md) | a move leaves the spares behind | fixed |
+| [standin-12](bug-standin-12-none-on-conda.md) | a runner on conda-forge's Python has no stand-in | fixed |
+| [plain-01](bug-plain-01-job-at-process-limit.md) | a job that uses all its processes is frozen for ever | fixed |
