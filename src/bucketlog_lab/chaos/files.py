@@ -1,5 +1,6 @@
 """What a run leaves in `--out`: a file of events for each process, and a record of each life of each host."""
 
+import threading
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -84,13 +85,15 @@ class EventFile:
     def __init__(self, path: Path) -> None:
         self._file = path.open("xb", buffering=0)
         self._compressor = zlib.compressobj(wbits=_GZIP, memLevel=5)
+        self._writing = threading.RLock()  # any thread may log a warning
 
     def write(self, entry: Entry) -> None:
         self.write_all([entry])
 
     def write_all(self, entries: list[Entry]) -> None:
-        data = self._compressor.compress(msgspec.json.Encoder().encode_lines(entries))
-        self._file.write(data + self._compressor.flush(zlib.Z_SYNC_FLUSH))
+        lines = msgspec.json.Encoder().encode_lines(entries)
+        with self._writing:
+            self._file.write(self._compressor.compress(lines) + self._compressor.flush(zlib.Z_SYNC_FLUSH))
 
 
 def event_path(out: Path, run: str, process: str) -> Path:

@@ -18,6 +18,8 @@ def play(host: Host) -> None:
     """A calm start, so that leases are held. Then a third of requests fail, half do, and the store's limit falls."""
     options, store = host.options, host.store
     host.begin(dict.fromkeys(range(options["checkouts"]), load.act))
+    if host.elapsed_s() >= options["seconds"]:
+        host.fail("scenario not reached", "starting the members took the whole run; use more cores or fewer checkouts")
     store.set_profile("s3")
     lies = [
         Fault("hang", probability=0.02, seconds=options["ttl"] / 6),
