@@ -14,7 +14,20 @@ A lead is a suspicion with no script. One that was reproduced has a [file of its
 | lead-11 | After a recovery, backups to the usual place fail | A new prefix is still needed, as the manual says. |
 | lead-13, lead-22 | An upload before the lease is regained; a signal under `lock` | Reproduced as runners-06 and runners-04. The rest of each is untried. |
 | lead-16 | Calls overrun their timeout under faults | Seen again, up to 1.9 times, in a far checkout's `transact`. Not traced. |
-| lead-10, lead-14, lead-15, lead-17 to lead-21, lead-23 to lead-25 | Various | Not tried. |
+| lead-10 | Joined CSV files swap columns; a schedule's `args` round a long decimal | The first is [fixed](bug-lead-10-joined-csv-swaps-columns.md). The second happens, as TOML defines: its floats have 64 bits. `apply` prints what it stores. |
+| lead-14 | A million-key commit starves beside 32 writers | One run on three cores, at S3's latency: saved whole in 9.7 s. No other write failed, and the slowest took 3.5 s. |
+| lead-15 | A folder that is not UTF-8; Ctrl-C in an import; SIGTERM in an outage | All real: [lead-15](bug-lead-15-folder-name-not-utf-8.md), [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) and [lead-29](bug-lead-29-runner-deaf-at-its-start.md). |
+| lead-17 | A writer that is paused through an erasure cannot learn its verdict; an overflow is "not a number" | A `put` that was stopped at its swap for 35 s after an erasure said that it was saved. The message now names both causes. |
+| lead-18 | Work under `sudo` or `docker run`; a block's write to another store; a revert that stops partway | The write to another store was saved after the lease was lost. The manual fences only the lease's own store. Such a revert raises `Unfinished`, which a test holds. `sudo` and `docker run` were not tried. |
+| lead-19 | 0.1.0 runners beside newer ones | They cannot meet: 0.1.0 refused to join a store of format 2. |
+| lead-20 | A copy at the same URL and endpoint is live | Real, and in the manual. A clone that took the original's port saved a write from a checkout that was level with it. One that was ahead exited 10. Address, bytes and dates are the same, so no client can tell. |
+| lead-21 | A pipe whose writer is killed at a line's end is imported | Real, and in the manual. The reader gets the same bytes as from a whole file, so no fix is possible. Gzip is checked. |
+| lead-23 | An erased value stays in a deleted checkout's cache, or in kept copies; a job's secret from a file | It left the cache at the next `sync` of another checkout on that machine. Kept copies stay on purpose, as they may hold the only copy of a write. They and the secret were not run. |
+| lead-24 | A runner exits 1 over a script that is back; `schedule list` names no zone | The runner did the job and exited 0. The zone is now named. |
+| lead-25 | Lesser faults, and contradictions in the manual | Not run. The sample unit, `git clean`, overlayfs, CPU quotas and GuardDuty's cost are each dealt with in the code or the manual. |
+
+Four more were real: [lead-26](bug-lead-26-import-revives-erased.md), [lead-27](bug-lead-27-unreadable-config.md),
+[lead-28](bug-lead-28-async-stream-after-a-fork.md) and [large-01](bug-large-01-dead-guest.md).
 
 Testers and fixers left these, from reading the code unless it says otherwise:
 
@@ -22,18 +35,16 @@ Testers and fixers left these, from reading the code unless it says otherwise:
   claim took 13 s to land, over four TTLs, and its runner heard of it ahead of its own copy. A lease needs a recent `head` that
   shows it, so this one had lapsed at once. Regaining it took longer than a TTL too, so the job showed as `lost` for 5 s, and
   then ran once. It is an overload like [extra-03](bug-extra-03-overfull-link.md), and at the default TTL needs a commit of 60 s.
-- An import still under way may bring an erased value back.
 - Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
   block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
-- In a forked child, a `log` or a lease from before the fork waits, and does not raise at once.
 - Taking a lease can last two timeouts while PUTs fail.
 - With 4 s added to every request at a TTL of 10 s, a sweeper ended living leases as the bucket healed.
-- `gc` may fail if a kept segment that has an old attachment is missing, and one that begins during a release can be refused.
+- With a kept segment deleted, `gc --keep-history 0` exited 7 and advised `verify`. The manual's repair, which begins with
+  `snapshot --full`, then gave a sound store, so this is a right refusal.
+- A `gc` that begins during a release can be refused.
 - A backup onto an existing one does not notice a lifecycle rule that was added later.
 - Spares may pile up where only short commands run. Two unsealed rounds by 0.2.0 put later spares out of `recover`'s reach.
-- An unreadable AWS config may be taken for an empty one.
 - `test_a_lock_gets_no_reprieve` rests on the phase of the sweeps, and fails on 4 of 30 other seeds.
-- A killed large writer that holds a turn can stall others for up to 20 s.
 - `cron.previous_slot` is wrong for six-field fixed times at a change of clocks, when called directly.
 - `upgrade` may never prove a holder dead while listings take over a third of its TTL.
 - Four virtual-clock tests pass by a thin margin, and failed while a join drew one more random number:
