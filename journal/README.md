@@ -489,3 +489,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [oncall-03](bug-oncall-03-move-leaves-the-spares-behind.md) | a move leaves the spares behind | fixed |
 | [standin-12](bug-standin-12-none-on-conda.md) | a runner on conda-forge's Python has no stand-in | fixed |
 | [plain-01](bug-plain-01-job-at-process-limit.md) | a job that uses all its processes is frozen for ever | fixed |
+| [large-02](bug-large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
