@@ -80,6 +80,8 @@ else:
     child.communicate()
 """
 BOUND_EARLY = """
+plain_map = multiprocessing.pool.Pool.map
+multiprocessing.pool.Pool.map = lambda *args: plain_map(*args)
 with multiprocessing.get_context("spawn").Pool(1) as pool:
     run = pool.map
     with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
@@ -137,7 +139,7 @@ def test_a_thread_that_a_blocks_program_starts_unfenced_can_write(outcome):
 
 
 @open_bug("handed-06")
-def test_a_pools_method_that_was_looked_up_before_the_first_lease_fences_its_work(outcome):
+def test_a_patched_method_that_was_looked_up_before_the_first_lease_fences_its_work(outcome):
     outcome(BOUND_EARLY, right="refused", wrong="saved")
 
 

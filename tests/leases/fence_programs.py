@@ -12,9 +12,9 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import partial, wraps
 from os import system
 from pathlib import Path
 from unittest import mock
@@ -210,6 +210,65 @@ def lease_inside_unfenced(db):
     with db.unfenced(), lost_block(db):
         pool.submit(write)
     return pool
+
+
+def submit_bound_early(db, pool=None):
+    submit = (pool or ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))).submit
+    submit(int).result()  # or the block would start the worker
+    with lost_block(db):
+        submit(write)
+    return submit
+
+
+def thread_pools_submit_bound_early(db):
+    return submit_bound_early(db, ThreadPoolExecutor(1))
+
+
+def map_bound_early(db):
+    run = multiprocessing.get_context("spawn").Pool(1).map_async
+    with lost_block(db):
+        run(write, [1])
+    return run
+
+
+def thread_start_bound_early(db):
+    start = threading.Thread(target=write).start
+    with lost_block(db):
+        start()
+
+
+def process_start_bound_early(db):
+    start = multiprocessing.get_context("spawn").Process(target=write).start
+    with lost_block(db):
+        start()
+
+
+def submit_was_mocked(db):
+    with mock.patch.object(ThreadPoolExecutor, "submit") as mocked, db.lease("first"):
+        ThreadPoolExecutor(1).submit(print, 1)
+    mocked.assert_called_once_with(print, 1)
+    return thread_pools_submit_bound_early(db)
+
+
+def submit_is_traced(db):
+    submit = ThreadPoolExecutor.submit
+    ThreadPoolExecutor.submit = lambda pool, function: submit(pool, function)
+    (pool := ThreadPoolExecutor(1)).submit(int).result()
+    with lost_block(db):
+        pool.submit(write)
+    return pool
+
+
+def traced_submit_bound_early(db):
+    submit = ThreadPoolExecutor.submit
+    ThreadPoolExecutor.submit = wraps(submit)(lambda pool, function: submit(pool, function))
+    return thread_pools_submit_bound_early(db)
+
+
+def submit_was_faked(db):
+    with mock.patch.object(ThreadPoolExecutor, "submit", lambda *_: None), db.lease("first"):
+        pass
+    return thread_pools_submit_bound_early(db)
 
 
 def thread_that_inherits_the_context(db):

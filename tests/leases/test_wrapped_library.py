@@ -90,6 +90,15 @@ def saves(url, tmp_path, monkeypatch):
         "generator_given_to_imap",
         "lease_inside_unfenced",
         "task_of_a_dropped_generator",
+        "submit_bound_early",
+        "thread_pools_submit_bound_early",
+        "map_bound_early",
+        "thread_start_bound_early",
+        "process_start_bound_early",
+        "submit_was_mocked",
+        "submit_was_faked",
+        "submit_is_traced",
+        "traced_submit_bound_early",
     ],
 )
 def test_the_work_of_a_lost_lease_is_refused(saves, program):

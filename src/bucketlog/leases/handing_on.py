@@ -4,6 +4,7 @@ Python carries no context across those, and offers no hook, so this wraps the st
 That happens when the process first takes a lease. The wrappers pass on nothing but leases.
 """
 
+import inspect
 import os
 import sys
 import threading
@@ -11,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context
 from functools import partial
+from types import CodeType, FunctionType
 from typing import Any, Final
 
 from bucketlog.leases.blocks import (
@@ -27,7 +29,7 @@ from bucketlog.leases.blocks import (
     worked_for,
 )
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, encode_parents
-from bucketlog.leases.programs import Function, leases_to_give, wrap_starters, wrapped
+from bucketlog.leases.programs import Function, is_mock, leases_to_give, wrap_starters, wrapped
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
@@ -63,10 +65,35 @@ def wrap_standard_library() -> None:
 
 
 def _wrap(owner: type, name: str, wrapper: Function) -> None:
+    """For every block, since a mock that has ended puts the original back."""
     with _wrapping:
-        if isinstance(owner, type) and (owner, name) not in _wrapped:  # a test may have mocked it
-            setattr(owner, name, wrapped(getattr(owner, name), wrapper))
-            _wrapped.add((owner, name))
+        if not isinstance(owner, type) or is_mock(method := getattr(owner, name)):
+            return
+        inner = inspect.unwrap(method, stop=lambda it: _code_of(it) is _call_wrapper.__code__)  # under any tracers
+        if (code := _code_of(inner)) and code.co_qualname == f"{owner.__name__}.{name}" and not code.co_freevars:
+            _wrap_in_place(inner, wrapper)
+        elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps
+            setattr(owner, name, wrapped(method, wrapper))
+        _wrapped.add((owner, name))
+
+
+def _code_of(function: object) -> CodeType | None:
+    return function.__code__ if type(function) is FunctionType else None
+
+
+def _wrap_in_place(method: Any, wrapper: Function) -> None:
+    """A bound method that was looked up earlier keeps the function, so the function itself must change."""
+    original = FunctionType(method.__code__, method.__globals__, argdefs=method.__defaults__)
+    original.__kwdefaults__ = method.__kwdefaults__
+    method.__wrapped__ = original  # for its signature
+    # In this order, since another thread may call it meanwhile.
+    method.__kwdefaults__ = {**(method.__kwdefaults__ or {}), "_bucketlog_wrapper": partial(wrapper, original)}
+    method.__code__ = _call_wrapper.__code__
+
+
+def _call_wrapper(*args: Any, _bucketlog_wrapper: Function, **kwargs: Any) -> Any:
+    """Its code runs with another module's globals."""
+    return _bucketlog_wrapper(*args, **kwargs)
 
 
 def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -51,6 +51,10 @@ def wrapped(original: Function, wrapper: Function) -> Function:
     return wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
 
 
+def is_mock(function: object) -> bool:
+    return isinstance(function, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ()))
+
+
 @cache
 def _replacements() -> dict[int, Function]:
     """By the id of the built-in."""
@@ -71,8 +75,7 @@ def _in_os(name: str, original: Function, wrapper: Function) -> Function:
 
 @cache
 def _wrap_other_libraries() -> None:
-    is_mock = isinstance(os.system, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ()))
-    if os.system is not posix.system and not is_mock:  # a tracer's wrapper may keep the built-in out of sight
+    if os.system is not posix.system and not is_mock(os.system):  # a tracer's wrapper may hide the built-in
         os.system = _in_os("system", os.system, _system)
     # It starts programs in C, and a block may be the first to load it. No failure to load it may cost a lease.
     with suppress(Exception):
