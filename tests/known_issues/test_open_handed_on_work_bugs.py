@@ -45,7 +45,8 @@ elif __name__ == "__main__":
 CLEARED_VARIABLE = """
 with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
     db.break_lease("x")
-    os.system(f"exec env -u BUCKETLOG_FENCES {sys.executable} program.py put")
+    orphan = f"while kill -0 $$; do sleep 0.1; done; exec env -u BUCKETLOG_FENCES {sys.executable} program.py put"
+    os.system(f"({orphan}) &")
 """
 TASK_AFTER_A_BREAK = """
 async def items(db, closed):
@@ -124,7 +125,7 @@ def outcome(cli):
 
 
 @open_bug("handed-03")
-def test_a_program_of_os_system_that_clears_the_variable_is_fenced(outcome):
+def test_an_orphaned_program_that_clears_the_variable_is_fenced(outcome):
     outcome(CLEARED_VARIABLE, right="refused", wrong="saved")
 
 

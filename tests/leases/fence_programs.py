@@ -23,6 +23,7 @@ import bucketlog
 import bucketlog.aio
 
 STEP = [sys.executable, __file__, "write"]
+CLEARED_STEP = ["env", "-u", "BUCKETLOG_FENCES", sys.executable, __file__, "write_here"]
 
 
 def until(condition):
@@ -37,11 +38,15 @@ def wait_for_the_end():
     until(Path("ended").exists)
 
 
-def write(_=None):
+def write(_=None, folder="other"):
     wait_for_the_end()
-    with suppress(bucketlog.LeaseLost), bucketlog.open("other", follow=False) as db:
+    with suppress(bucketlog.LeaseLost), bucketlog.open(folder, follow=False) as db:
         db.put("k", 1)
     Path("tried").touch()
+
+
+def write_here():
+    write(folder=".")
 
 
 @contextmanager
@@ -271,6 +276,54 @@ def submit_was_faked(db):
     return thread_pools_submit_bound_early(db)
 
 
+def cleared_by_system(db, line=None):
+    with lost_block(db):
+        threading.Thread(target=os.system, args=[line or f"exec {shlex.join(CLEARED_STEP)}"]).start()
+
+
+def cleared_by_system_for_another_checkout(db):
+    cleared_by_system(db, f"env -u BUCKETLOG_FENCES {shlex.join(STEP)}; true")
+
+
+def cleared_by_a_worker(db):
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    with lost_block(db):
+        pool.submit(subprocess.run, CLEARED_STEP)
+    return pool
+
+
+def cleared_by_a_process(db, method="spawn"):
+    with lost_block(db):
+        multiprocessing.get_context(method).Process(target=subprocess.run, args=[CLEARED_STEP]).start()
+
+
+def cleared_by_a_forked_process(db):
+    cleared_by_a_process(db, "fork")
+
+
+def cleared_by_a_forkservers_process(db):
+    cleared_by_a_process(db, "forkserver")
+
+
+def cleared_by_a_holder_that_dies(db):
+    holder = subprocess.Popen([sys.executable, __file__, "start_a_cleared_step_and_die"])
+    holder.wait()
+    db.break_lease("x")
+
+
+def start_a_cleared_step_and_die(db):
+    with db.lease("x"):
+        subprocess.Popen(CLEARED_STEP)
+        until(Path("waiting").exists)
+        os._exit(0)
+
+
+def cleared_in_a_block_that_returns(db):
+    with db.lease("x"):
+        threading.Thread(target=os.system, args=[f"exec {shlex.join(CLEARED_STEP)}"]).start()
+        until(Path("waiting").exists)
+
+
 def thread_that_inherits_the_context(db):
     with db.lease("x"):
         threading.Thread(target=write).start()
@@ -308,7 +361,7 @@ def task_of_a_dropped_generator(db):
 
 
 if __name__ == "__main__":
-    if sys.argv[1] in ("write", "start_an_unfenced_step", "feed_an_unfenced_pool"):
+    if sys.argv[1] in ("write", "write_here", "start_an_unfenced_step", "feed_an_unfenced_pool"):
         globals()[sys.argv[1]](*sys.argv[2:])
     else:
         with bucketlog.open(poll_interval=5) as db:

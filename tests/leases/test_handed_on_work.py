@@ -566,7 +566,7 @@ def test_a_program_follows_its_blocks_renewals(db, tmp_path):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs /proc")
-@pytest.mark.parametrize("route", ["own checkout", "another checkout", "handed off", "another user"])
+@pytest.mark.parametrize("route", ["own checkout", "another checkout", "handed off", "another user", "after a block"])
 def test_a_commands_step_is_fenced_though_its_environment_is_cleared(db, url, tmp_path, route):
     folder, ended = tmp_path, tmp_path / "ended"
     if route == "another checkout":
@@ -578,6 +578,9 @@ def test_a_commands_step_is_fenced_though_its_environment_is_cleared(db, url, tm
     script = f"""trap '' TERM; {put} held 1; touch up; until [ -e go ]; do sleep 0.02; done
         {put} late 1; echo $? > said; mv said ended"""
     lock = [sys.executable, "-m", "bucketlog", "lock", "x", "--", "env", "-u", "BUCKETLOG_FENCES", "sh", "-c", script]
+    if route == "after a block":
+        block = "import bucketlog, subprocess\nwith bucketlog.open() as db, db.lease('y'): subprocess.run('true')"
+        lock[6:6] = "sh", "-c", f'{shlex.join([sys.executable, "-c", block])} && exec "$@"', "sh"
     with ExitStack() as stack:
         if route == "handed off":
             host = stack.enter_context(subprocess.Popen([sys.executable, "-m", "bucketlog", "follow"], cwd=folder))

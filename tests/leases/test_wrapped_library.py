@@ -1,5 +1,6 @@
 """The wrappers around the standard library, in programs that use it in their own ways."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -105,9 +106,40 @@ def test_the_work_of_a_lost_lease_is_refused(saves, program):
     assert not saves(program)
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="ancestors are found through /proc")
+@pytest.mark.parametrize("holders_variable", [None, "[]"])
 @pytest.mark.parametrize(
     "program",
     [
+        "cleared_by_system",
+        "cleared_by_system_for_another_checkout",
+        "cleared_by_a_worker",
+        "cleared_by_a_process",
+        "cleared_by_a_forked_process",
+        "cleared_by_a_forkservers_process",
+        "cleared_by_a_holder_that_dies",
+    ],
+)
+def test_a_program_without_the_variable_is_refused(saves, monkeypatch, program, holders_variable):
+    if holders_variable:
+        monkeypatch.setenv("BUCKETLOG_FENCES", holders_variable)
+    assert not saves(program)
+
+
+@pytest.mark.parametrize("padding", [0, 40_000], ids=["short", "too long to quote"])
+def test_os_system_runs_its_command_as_without_a_lease(url, tmp_path, monkeypatch, padding):
+    monkeypatch.chdir(tmp_path)
+    bucketlog.init(url, tmp_path)
+    command = f"""echo "$0" $# "$s" 'a  b' >said; kill $$ # {"'" * padding}"""
+    plain = os.system(command), Path("said").read_text()
+    with bucketlog.open(tmp_path) as db, db.lease("it's 100%\\n $x"):
+        assert (os.system(command), Path("said").read_text()) == plain
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "cleared_in_a_block_that_returns",
         "unfenced_in_a_worker",
         "unfenced_in_a_program",
         "thread_of_a_forked_child",

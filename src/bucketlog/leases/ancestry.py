@@ -4,11 +4,12 @@ An ancestor may have been started with the variable. Failing that, two kinds of 
 
 - A command's keeper is an ancestor of all of its processes, and holds its marker open. That has the job's clock, the
   value of `FENCES_VARIABLE`, a line break, and the keeper's process id.
-- A block's marker is named for its process. It has a line for each program that the block started, which gives that
-  program's process id, its start time and the block's lease.
+- A block's marker has a line for each program that the block or its work started, which gives that program's process
+  id, its start time and the block's lease.
 """
 
 import os
+import shlex
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cache
@@ -42,10 +43,26 @@ def note_program(pid: int, parents: list[ParentLease]) -> None:
     """It may replace itself with one that has no variables, and leave no ancestor that had them."""
     if (process := _process(pid)) is None:
         return
-    for parent in (it for it in parents if it.deadline_file):
-        marker = marker_of(Path(parent.deadline_file))
+    for marker, lease in _notes(parents):
         with suppress(OSError), open(os.open(marker, os.O_WRONLY | os.O_APPEND), "wb") as file:
-            file.write(process.identity + encode_parents([parent]).encode() + b"\n")
+            file.write(process.identity + lease.encode() + b"\n")
+
+
+def noted_command(command: str, parents: list[ParentLease]) -> str:
+    """For a shell whose id the caller never learns. It notes itself, and starts again to show what it has exported."""
+    if not _has_proc():
+        return command
+    steps = ["read -r status </proc/$$/stat || exit", "IFS=' '", "set -- $status"]
+    for marker, lease in _notes(parents):
+        path = shlex.quote(str(marker))
+        steps.append(f"[ -e {path} ] && printf '%s %s %s\\n' $$ ${{{_START_TIME + 3}}} {shlex.quote(lease)} >>{path}")
+    return f"({'; '.join(steps)}) 2>/dev/null; exec /bin/sh -c {shlex.quote(command)} sh"
+
+
+def _notes(parents: list[ParentLease]) -> list[tuple[Path, str]]:
+    """A command's marker takes none."""
+    blocks = (it for it in parents if it.is_block and it.deadline_file)
+    return [(marker_of(Path(it.deadline_file)), encode_parents([it])) for it in blocks]
 
 
 def inherited_leases(leases_folder: Path | None = None) -> list[ParentLease]:
@@ -69,11 +86,12 @@ def _leases_above(pid: int, leases_folder: Path | None) -> list[ParentLease]:
     markers: list[Path] = []
     with suppress(OSError):
         markers = list(leases_folder.glob(f"*{_COMMANDS_MARKER}*")) if leases_folder else []
+    notes = [_read(it) for it in markers if it.name.startswith(_BLOCKS_MARKER)]
     inner: list[ParentLease] = []
     while process := _process(pid):
+        inner, pid = _given_to(process, notes) + inner, process.parent
         if (text := _kept_by(process, markers) or _started_with(process)) is not None:
-            return decode_parents(text) + inner
-        inner, pid = _given_to(process, markers) + inner, process.parent
+            return list(dict.fromkeys(decode_parents(text) + inner))
     return inner
 
 
@@ -100,9 +118,10 @@ def _started_with(process: _Process) -> str | None:
     return next((os.fsdecode(it.removeprefix(prefix)) for it in variables if it.startswith(prefix)), None)
 
 
-def _given_to(process: _Process, markers: list[Path]) -> list[ParentLease]:
-    parents_markers = (it for it in markers if it.name.startswith(f"{_BLOCKS_MARKER}{process.parent}-"))
-    lines = (line for it in parents_markers for line in _read(it).splitlines() if line.startswith(process.identity))
+def _given_to(process: _Process, notes: list[bytes]) -> list[ParentLease]:
+    """By any block, since its parent may be a worker of the holder's, or have died."""
+    naming = (it for it in notes if process.identity in it)
+    lines = (line for it in naming for line in it.splitlines() if line.startswith(process.identity))
     return [parent for line in lines for parent in decode_parents(line.removeprefix(process.identity).decode())]
 
 

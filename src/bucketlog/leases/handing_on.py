@@ -15,6 +15,8 @@ from functools import partial
 from types import CodeType, FunctionType
 from typing import Any, Final
 
+from bucketlog.errors import LeaseLost
+from bucketlog.leases.ancestry import note_program
 from bucketlog.leases.blocks import (
     Origin,
     blocks_as_parents,
@@ -28,7 +30,7 @@ from bucketlog.leases.blocks import (
     without_opted_out,
     worked_for,
 )
-from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, encode_parents
+from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 from bucketlog.leases.programs import Function, is_mock, leases_to_give, wrap_starters, wrapped
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
@@ -278,7 +280,9 @@ class _Inheritance:
 
 def _inherit(fences: str) -> None:
     os.environ[FENCES_VARIABLE] = fences
-    wrap_standard_library()  # no ancestor shows these leases to a program that it starts without the variable
+    with suppress(LeaseLost):  # a write reports it
+        note_program(os.getpid(), decode_parents(fences))
+    wrap_standard_library()  # a program that it starts without the variable may outlive it, or use another checkout
 
 
 def _start_process(original: Function, process: Any) -> None:

@@ -16,7 +16,7 @@ from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from bucketlog.errors import LeaseLost
-from bucketlog.leases.ancestry import inherited_leases, note_program
+from bucketlog.leases.ancestry import inherited_leases, note_program, noted_command
 from bucketlog.leases.blocks import blocks_as_parents, inherited_in_force, likely_blocks, own_blocks
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 
@@ -24,6 +24,7 @@ Function = Callable[..., Any]
 
 _NAME: Final = FENCES_VARIABLE.encode()
 _FORK_EXEC_ENV: Final = 5  # its place among the arguments
+_LONGEST_COMMAND: Final = 120_000  # Linux takes 128 KiB
 
 
 def wrap_starters() -> None:
@@ -140,7 +141,9 @@ def _exec(original: Function, path: Any, argv: Any, env: Any = None) -> Any:
 
 def _system(original: Function, command: Any) -> Any:
     if (leases := leases_to_give(os.environb.get(_NAME))) is not None:
-        command = f"export {FENCES_VARIABLE}={shlex.quote(encode_parents(leases))}; {os.fsdecode(command)}"
+        export, plain = f"export {FENCES_VARIABLE}={shlex.quote(encode_parents(leases))}; ", os.fsdecode(command)
+        if len(os.fsencode(command := export + noted_command(plain, leases))) > _LONGEST_COMMAND:
+            command = export + plain
     return original(command)
 
 
