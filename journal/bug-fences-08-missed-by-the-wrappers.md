@@ -27,3 +27,9 @@ Failed attempt: An audit hook sees those calls of Python's, but cannot change th
 by `putenv` gave 150 of 1,000 programs the other thread's lease, with two threads, and has no event after the call at
 which to unset it. A hook that refuses the call would break programs that never write. A program cannot find its block
 by ancestry either, since `command &` leaves it no ancestor.
+
+Two more were tried as prototypes, on Python 3.11 and 3.15. Replacing the built-in wherever `gc.get_referrers` finds it
+reached a `partial`, a default and an attribute, for about 0.2 s in a heap of ten million objects. It missed the likeliest
+case, `deploy(run=os.system)`, where the function that takes the lease already holds it. Overwriting the built-in's C
+structure through `ctypes` changes it for every holder, but it could no longer be pickled, which breaks
+`pool.apply(os.system, ...)`, and another layout would crash the interpreter. Neither helps with a C library.

@@ -1,6 +1,6 @@
 # handed-03: `env -i` escapes a block's fence unless the holder's `subprocess` starts it
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -10,6 +10,17 @@ was paused past its TTL, and the command overwrote the next holder's record. 0.2
 Cause: No ancestor shows the lease. `os.system` exports the variable inside its shell. A worker notes the program in the
 holder's marker, but only the markers of a program's parent are read. A spawned `Process` notes nothing.
 
-Fix: None was tried, for lack of time. Reading every block's marker should cover workers and forks.
+Fix: Every block's marker is read, which also covers a program whose holder has died. A spawned `Process` notes itself.
+So does the shell of `os.system`, which then starts again so that its descendants can see the variable. An ancestor's
+notes count even if it was started with the variable, since that may be its holder's.
 
-Test: `tests/known_issues/test_open_handed_on_work_bugs.py`.
+Cost: In a block, `os.system("true")` took 3.5 ms in place of 1.5 ms. A process without the variable reads the markers
+once: 25 ms for 1,000 of them. A command too long to quote within 120,000 bytes only gets the variable.
+
+Test: `test_a_program_without_the_variable_is_refused` in `tests/leases/test_wrapped_library.py`.
+
+Still open: A command without the variable whose noted ancestors have all exited, as after `env -i command &`. It has
+the process group and session of its holder's other programs, and nothing else that names the block. A descriptor would
+reach it, but not through `sudo` or `subprocess`, which close it. Markers are also read only in the checkout that the
+command uses, so in another it needs an ancestor that was started with the variable. The first has a test in
+`tests/known_issues/test_open_handed_on_work_bugs.py`.
