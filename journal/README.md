@@ -460,15 +460,16 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rescue-05](bug-rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
 | [handed-01](bug-handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
 | [handed-02](bug-handed-02-system-in-a-spawned-worker.md) | `from os import system` is not fenced in a spawned worker | fixed |
-| [handed-03](bug-handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | open |
+| [handed-03](bug-handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | partly fixed |
 | [handed-04](bug-handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | partly fixed |
 | [handed-05](bug-handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | partly fixed |
-| [handed-06](bug-handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | open |
+| [handed-06](bug-handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | partly fixed |
 | [handed-07](bug-handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | open |
 | [handed-08](bug-handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | open |
 | [handed-09](bug-handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
 | [handed-10](bug-handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
 | [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | open |
+| [handed-12](bug-handed-12-block-spoils-a-commands-marker.md) | A Python block under `lock` lets the command's later `env -i` steps past the fence | fixed |
 | [third-01](bug-third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
 | [third-02](bug-third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |
 | [third-03](bug-third-03-read-only-outcome-at-a-new-address.md) | a read-only `outcome` fails once the server has a new address | fixed |
