@@ -17,7 +17,11 @@ before, and now kept it for all 130 s.
 Cost: Such a holder catches up more slowly if its link is far or throttled, and not full.
 
 Still open: A link that serves replies strictly in turn, and takes over half the TTL for one object, still costs the
-lease. No reply reaches the holder in time, so it must stop. Reading in small ranges might cure that, and was not tried.
+lease. No reply reaches the holder in time, so it must stop.
+
+Failed attempt: Reading segments in ranges of 16 kB, one at a time, lost the test's lease just as soon. The replies that
+hold it up are of `head` itself: 34 and 51 kB, at 18 kB/s and a TTL of 5 s. A busy `head` changes between ranges, so it
+cannot be read in pieces. What remains is for a lagging holder to follow only sealed segments, and so never be current.
 
 Later: This fix brought standin-10.
 

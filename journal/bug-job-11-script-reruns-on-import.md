@@ -17,6 +17,11 @@ just like a missing library. Telling them apart by the source was tried and undo
 `logger.setLevel` (standin-06). Counting the try as an attempt would end a job with `attempts = 1` on any runner that
 lacks its library.
 
+Failed attempt: An audit hook noted writes, connections and new processes during the import. It caught the script, but
+also `logging.basicConfig(filename=...)`, `tempfile.gettempdir()` and `ctypes.util.find_library`, which would bring
+standin-06 back, and it missed work done through a C library. Looking for the imports before running the module would
+refuse one that first extends `sys.path`.
+
 Cost: A module that raises on import, or lacks the function, now fails the job instead of leaving it to another runner.
 
 Test: `test_a_module_that_acts_on_import_has_had_its_start` and the one after it, in `tests/cli/test_cli_verdicts.py`. For
