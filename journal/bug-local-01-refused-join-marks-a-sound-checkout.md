@@ -16,5 +16,6 @@ Cost: A checkout whose store was deleted and created again still answers offline
 Test: `tests/checkout/test_divergence_mark.py`, the first four.
 
 Still open: An older clone of the server's disk keeps the anchor's date. To a reader it looks like the store under
-another name, after a rollback, so it sets the mark until the next sync. In `tests/known_issues/`,
+another name, after a rollback, so it sets the mark until the next sync. Marking only at the checkout's usual endpoint
+would let offline reads hide a real rollback, which is worse. In `tests/known_issues/`,
 `test_an_older_copy_at_another_server_leaves_offline_reads_working` is expected to fail.

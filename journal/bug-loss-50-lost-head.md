@@ -20,6 +20,15 @@ Tried: Waiting for the spare on Amazon S3 too. It closes the gap, but fails two 
 200 writers at once made 4,499 requests where 3,000 are allowed, and a lone writer made 7 commits a second where it must
 make over 10.
 
+Tried again: The whole method of the other servers, on every server. No write is then reported without its spare. But of
+about 870 tests of the writer, the replica and the promises, 19 more failed, besides the two that expect a report with no
+spare. All missed a limit on time, turns or requests, and some were tests of faults. A far writer beside a near one waited
+up to 3.5 s where 2.3 s is allowed, one behind a dead combiner waited too long, and a starved combiner kept its role. So the
+timetables of posting and of taking over would have to be worked out again, for rounds of two requests. It was not kept.
+
+Two cheaper ways do not work. A spare that is sent beside the swap would let `recover` take a round that lost its race for
+a saved one. If only the round's maker waits, a posted write is still reported on the word of `head` alone.
+
 Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
 of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
 

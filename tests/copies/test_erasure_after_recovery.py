@@ -303,3 +303,33 @@ async def test_remains_that_may_be_another_stores_are_not_deleted():
         world.bucket.objects.clear()
         assert "gc --keep-history 0" in (await recover_to(a, BACKUP, force=True)).finding
         assert holding(place)
+
+
+@virtual
+async def test_a_move_back_after_a_recovery_drops_what_was_erased_since_the_store_left():
+    with World() as world:
+        a, _ = await backed_up(world)
+        await a.run(a.db.move(NEW))
+        await a.run(erase(a.db))
+        world.bucket.place(NEW).delete("head")
+        await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
+        await a.run(a.db.move(HOME))
+        assert not holding(world.bucket)
+        await (await start_at(world, "c", HOME)).db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("is_recovered_again", [False, True])
+@virtual
+async def test_a_move_back_keeps_what_a_recovery_left_there(is_recovered_again):
+    with World() as world:
+        a, _ = await backed_up(world)
+        await asyncio.sleep(5)
+        left = set(world.bucket.keys("lineages/"))
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        await a.run(a.db.move(NEW))
+        if is_recovered_again:
+            world.bucket.place(NEW).delete("head")
+            await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
+        await a.run(a.db.move(HOME))
+        assert left <= set(world.bucket.keys("lineages/"))

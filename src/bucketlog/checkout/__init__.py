@@ -28,6 +28,7 @@ from bucketlog.replica.rounds import list_rounds as list_rounds
 from bucketlog.replica.rounds import read_attachments as read_attachments
 from bucketlog.replica.rounds import read_rounds as read_rounds
 from bucketlog.replica.rounds import read_segment as read_segment
+from bucketlog.replica.spares import mark_end as mark_end
 from bucketlog.replica.spares import spares_of_unsealed as spares_of_unsealed
 from bucketlog.replica.trail import Stretch as Stretch
 from bucketlog.replica.trail import extend_trail as extend_trail

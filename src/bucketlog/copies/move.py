@@ -17,7 +17,17 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
-from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, new_home, not_home, original_of, require_format
+from bucketlog.checkout import (
+    Checkout,
+    Fence,
+    LargeWrite,
+    LocalView,
+    mark_end,
+    new_home,
+    not_home,
+    original_of,
+    require_format,
+)
 from bucketlog.copies.backup import Copier
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.jobs import keys, output
@@ -35,6 +45,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
+from bucketlog.resets.erased import delete_left_by_move
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
@@ -86,7 +97,8 @@ async def _shed_handover(old: BucketClient, opened_at: int) -> None:
         if found.forward and found.forward.round < opened_at and (head := handover_in(found.body).head):
             last = HeadBytes(head).header.position
             await old.create(names.new_object("heads", last, old.env.random), found.body)
-            await old.swap(names.HEAD, closed_head(last.store_id, found.forward, Handover()), found.replaces)
+            await mark_end(old, last, shed := closed_head(last.store_id, found.forward, Handover()))
+            await old.swap(names.HEAD, shed, found.replaces)
     except Unavailable as error:
         logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
 
@@ -176,7 +188,8 @@ class _Mover:
         to, home = self._to, None
         try:
             if not (handover := await self._handover()):
-                await self._copier.prune(await self._copier.back_up(reopens=True))
+                await self._copier.prune(first := await self._copier.back_up(reopens=True))
+                await delete_left_by_move(to, first)
                 posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
                 await to.delete(posts)  # that another tool copied
                 home, handover = await new_home(to), await self._close(fences)

@@ -64,6 +64,15 @@ def forward_in(data: bytes) -> Forward | None:
     return unpack(unwrap_first(Kind.CLOSED, data).payload, Forward) if kind_of(data) == Kind.CLOSED else None
 
 
+def stop_notice(round: int, cause: str) -> bytes:
+    return STOP_NOTICE + f"{round} {cause}. Run `bucketlog recover`.\n".encode()
+
+
+def is_end_mark(data: bytes) -> bool:
+    """Under a spare's name, it says that a place makes no such round, and is what its `head` should be instead."""
+    return data.startswith(STOP_NOTICE) or forward_in(data) is not None
+
+
 def handover_in(data: bytes) -> Handover:
     after_forward = data[ENVELOPE_BYTES + len(unwrap_first(Kind.CLOSED, data).payload) :]
     return unpack(unwrap_first(Kind.CLOSED, after_forward).payload, Handover)

@@ -16,7 +16,8 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.places import STOP_NOTICE
+from bucketlog.protocol.places import is_end_mark, stop_notice
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.late_uploads import get_start, take_back_if_erased
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
@@ -115,11 +116,11 @@ class Spares:
 
         try:
             is_ours = await self._client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-            has_rival = not is_ours and await self._has_rival(key, frame)
+            notice = None if is_ours else await self._notice_if_rivalled(key, frame)
         except Unavailable as error:
             raise Unsecured(error.problem, advice=error.advice) from error
-        if has_rival:
-            await self._condemn(frame, etag, is_own)
+        if notice:
+            await self._condemn(frame, etag, is_own, notice)
             raise Unavailable(
                 f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or put "
                 "back, so `head` may lack saved writes",
@@ -132,19 +133,23 @@ class Spares:
         entry = await self._client.look_up(key)
         return isinstance(entry, Listed) and is_etag_of(encode_segment(key, self._store_id, [frame])[1], entry.etag)
 
-    async def _has_rival(self, key: str, frame: Frame) -> bool:
+    async def _notice_if_rivalled(self, key: str, frame: Frame) -> bytes | None:
         """A spare that has rotted, or has just been collected, must not stop the log."""
-        with suppress(DamagedObject, Missing):
-            frames = await self._client.read(
-                key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._store_id, data))
-            )
-            return frames[0].previous == frame.previous and frames[0].chain != frame.chain
-        return False
 
-    async def _condemn(self, frame: Frame, etag: str, is_own: bool) -> None:
+        def judge(data: bytes) -> bytes | None:
+            if is_end_mark(data):
+                return data
+            theirs = decode_frames(unwrap(Kind.SEGMENT, self._store_id, data))[0]
+            is_rival = theirs.previous == frame.previous and theirs.chain != frame.chain
+            return stop_notice(frame.round, f"({frame.chain.hex()}) had a rival") if is_rival else None
+
+        with suppress(DamagedObject, Missing):
+            return await self._client.read(key, judge)
+        return None
+
+    async def _condemn(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> None:
         """Readers would take that `head` for the log, and a recovery would call the store healthy."""
         logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
-        notice = STOP_NOTICE + f"{frame.round} ({frame.chain.hex()}) had a rival. Run `bucketlog recover`.\n".encode()
         with suppress(Unavailable):  # the next writer tries again
             if not is_own:  # an older release may have reported that round
                 key = names.new_object("heads", frame.position(self._store_id), self._client.env.random)
@@ -181,6 +186,13 @@ class Spares:
         if isinstance(reply, Stored):
             await take_back_if_erased(self._client, key, frames)
         return reply
+
+
+async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
+    """No spare follows a place's last round, so that `head` could be put back and take writes. This takes the name."""
+    if client.bucket.may_swap_twice:
+        with suppress(Unavailable):
+            await client.swap(names.spare(last.lineage, last.round + 1, last.chain), mark, CREATE)
 
 
 def spares_of_unsealed(head: Head) -> set[str]:

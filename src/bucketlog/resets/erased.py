@@ -9,6 +9,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.resets.standing import examine
 
 
 def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
@@ -37,6 +38,26 @@ async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:
                 if forward_in(body) == forward and (head := handover_in(body).head):
                     return HeadBytes(head).whole()
     return None
+
+
+async def delete_left_by_move(client: BucketClient, ours: Head) -> None:
+    """For a move back, by a store that has been recovered since, and so refers to nothing that it left there.
+
+    Collection would spare it all as that recovery's, though no erasure since has reached it.
+    """
+    forward = (await examine(client)).forward
+    if forward and forward.round < _recovered_at(ours) and (left := await kept_by_move(client, forward)):
+        its_own = range(_recovered_at(left), forward.round + 1)
+        keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
+        doomed = [key for key in keys if (round := names.round_of(key)) is not None and round in its_own]
+        await client.delete([key for key in doomed if "/heads/" not in key])
+        await client.delete([key for key in doomed if "/heads/" in key])  # last, since a rerun needs it
+
+
+def _recovered_at(head: Head) -> int:
+    """The round of the recovery with which its history begins, or 0."""
+    recoveries = [lineage.commit for lineage in head.index.lineages if lineage.cause == "recover"]
+    return head.index.history_round if head.index.snapshots[0].reset_commit in recoveries else 0
 
 
 async def delete_before(client: BucketClient, floor: int) -> None:

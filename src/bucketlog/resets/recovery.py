@@ -30,7 +30,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import Home, backup_head
+from bucketlog.protocol.places import Home, backup_head, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -47,7 +47,7 @@ from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.stand_in import stand_in_for
 from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
-from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, remembered_home
+from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends, remembered_home
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -252,10 +252,11 @@ class _Recovery:
                 for fence in fences:  # no log is left to judge them
                     fence.check()
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
-                    await self._predecessors.close(earlier, start.round, self._before_replacing)
+                    await self._predecessors.close(earlier, held, start.round, self._before_replacing)
                 write.note_sent(frame.round)
                 report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
+            await mark_ends(client, held, found, stop_notice(start.round, "began a recovery, and `head` went back"))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
                 for closed in self._to_close:

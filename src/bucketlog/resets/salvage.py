@@ -17,7 +17,7 @@ from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.protocol.places import forward_in, handover_in
+from bucketlog.protocol.places import forward_in, handover_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.resets.noted_lineages import noted_in
@@ -104,7 +104,8 @@ class Salvage:
 
         async def note(key: str) -> None:
             with suppress(Missing, DamagedObject):
-                stretches.append(stretch_of(await self._read(key)))
+                if frames := await self._read(key):
+                    stretches.append(stretch_of(frames))
 
         with suppress(Unavailable):  # it only spares a refusal
             keys = [key for key in await self._stored_keys() if _is_segment(key) and (names.round_of(key) or 0) > round]
@@ -138,9 +139,10 @@ class Salvage:
             logger.warning("The recovery tries to do without an object. %s.", error.problem)
 
     async def _read(self, key: str) -> list[Frame]:
-        return await self._client.read(
-            key, lambda data: decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
-        )
+        def decode(data: bytes) -> list[Frame]:
+            return [] if is_end_mark(data) else decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
+
+        return await self._client.read(key, decode)
 
     async def _note_object(self, key: str) -> None:
         is_kept_head = "/heads/" in key  # its rounds may go on past its name
@@ -161,7 +163,8 @@ class Salvage:
 
     async def _note_segment(self, key: str) -> None:
         try:
-            self._note(await self._read(key), key)
+            if frames := await self._read(key):
+                self._note(frames, key)
         except DamagedObject as damaged:
             await self._note_remains(damaged.body)
 

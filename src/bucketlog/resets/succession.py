@@ -6,11 +6,12 @@ from contextlib import aclosing, suppress
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout, original_of, places_before, recall_whereabouts
+from bucketlog.checkout import Checkout, mark_end, original_of, places_before, recall_whereabouts
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
+from bucketlog.protocol.position import Position
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
@@ -154,7 +155,7 @@ class Predecessors:
     def to_close(self) -> list[Place]:
         return [place for place in self.places if place.must_be_closed]
 
-    async def close(self, place: Place, round: int, before_replacing: Replacing) -> None:
+    async def close(self, place: Place, held: Position, round: int, before_replacing: Replacing) -> None:
         """Give it a forwarding address."""
         async with aclosing(place.client()) as old:
             forward = forward_between(old.bucket, self._to.bucket, round)
@@ -165,12 +166,19 @@ class Predecessors:
                 if reviewed != found.replaces:
                     await before_replacing(old, place.found, found)
                 if await replace_head(old, reviewed := found.replaces, body):
-                    return
+                    break
                 if not deadline.left_s():
                     raise old.unavailable(f"close {place.url}")
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
+            await mark_ends(old, held, found if found.head else place.found, body)
+
+
+async def mark_ends(client: BucketClient, held: Position, replaced: Standing, mark: bytes) -> None:
+    """A `head` that was lost was probably at the local copy's round."""
+    for last in dict.fromkeys([held, replaced.head.position if replaced.head else held]):
+        await mark_end(client, last, mark)
 
 
 def is_same_state(before: Standing, now: Standing) -> bool:

@@ -1,0 +1,57 @@
+"""Where spares guard `head`, one that is put back to just before a move or a recovery takes no write."""
+
+import pytest
+from places import HOME, NEW, open_places, recover_to, start_at
+from test_left_out import idle
+from upkeep_helpers import records
+
+from bucketlog import Conflict, OutcomeUnknown, Unavailable
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
+        yield world
+
+
+@pytest.mark.parametrize("errand", ["move", "recover", "recover elsewhere"])
+@virtual
+async def test_no_second_history_begins(world, errand):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("first", 1)
+    previous, live = world.bucket.read("head"), HOME if errand == "recover" else NEW
+    if errand == "move":
+        await a.run(a.db.move(NEW))
+    else:
+        world.bucket.delete("head")
+        await recover_to(a, None if live == HOME else NEW)
+    await (await start_at(world, "a", live, follow=False)).db.put("owner", "a", if_absent=True)
+    world.bucket.write("head", previous)
+    with pytest.raises((Conflict, OutcomeUnknown, Unavailable)):
+        await b.run(b.db.put("owner", "b", if_absent=True))
+    if live == HOME:
+        await recover_to(b, None)
+    assert open_places(world) == [live]
+    await b.run(b.db.put("later", 1))
+    assert (await b.db.get("owner")).value == "a"
+    assert await records(b.db) == await records((await start_at(world, "c", live)).db)
+
+
+@pytest.mark.parametrize("way_back", ["move", "recover"])
+@virtual
+async def test_the_store_can_come_back_to_a_place_that_it_left(world, way_back):
+    [a] = await idle(world, "a")
+    await a.db.put("first", 1)
+    await a.run(a.db.move(NEW))
+    if way_back == "move":
+        await a.run(a.db.move(HOME))
+    else:
+        world.bucket.place(NEW).delete("head")
+        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
+    db = (await start_at(world, "c", HOME)).db
+    await db.put("later", 1)
+    assert set(await records(db)) == {"first", "later"}
+    await db.verify(bucket=True)
