@@ -491,3 +491,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-12](bug-standin-12-none-on-conda.md) | a runner on conda-forge's Python has no stand-in | fixed |
 | [plain-01](bug-plain-01-job-at-process-limit.md) | a job that uses all its processes is frozen for ever | fixed |
 | [large-02](bug-large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
+| [oncall-06](bug-oncall-06-head-put-back-past-a-move-or-recovery.md) | a `head` that is put back to just before a move or a recovery takes writes | fixed |
+| [oncall-07](bug-oncall-07-move-back-after-a-recovery.md) | a move back, soon after a recovery, puts erased values into the live store | fixed |
