@@ -15,6 +15,7 @@ from waiting import until
 import bucketlog
 from bucketlog import environment
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.supervisor import children
 
 
 @pytest.fixture
@@ -106,6 +107,55 @@ def test_a_command_is_left_to_others_if_no_thread_could_pass_on_its_renewals(db,
     refuse_threads(monkeypatch, "bucketlog deadlines", lambda: True)
     job = run_script(db, "touch started")
     assert (job.state, job.attempts, (tmp_path / "started").exists()) == ("pending", [], False)
+
+
+@pytest.mark.parametrize("refusals", [1, 10**9])
+def test_output_reaches_standard_error_after_a_lack_of_threads(db, monkeypatch, capfd, refusals):
+    left = iter(range(refusals, 0, -1))
+    refuse_threads(monkeypatch, "bucketlog echo", lambda: next(left, 0))
+    run_script(db, "seq 50000")
+    assert "".join(f"{number}\n" for number in range(1, 50_001)) in capfd.readouterr().err
+
+
+FILLS_THE_DISK = """
+import errno, pathlib
+
+def main(job):
+    def write_bytes(path, data, refusals=[1, 2], write=pathlib.Path.write_bytes):
+        if refusals and refusals.pop():
+            write(path, data[:3])
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, data)
+
+    pathlib.Path.write_bytes = write_bytes
+    return {"put": {"paid": True}}
+"""
+
+
+def test_a_function_that_returns_while_the_disk_is_full_keeps_its_result(db, tmp_path):
+    (tmp_path / "filler.py").write_text(FILLS_THE_DISK)
+    db.jobs.submit("job", "one")
+    db.work({"job": JobDefinition(function="filler:main")}, until_idle=True)
+    assert (db.jobs.show("one").state, db.get("paid").exists) == ("done", True)
+
+
+def test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout(db, tmp_path, monkeypatch):
+    full_until = []
+
+    def write_unless_full(path, content, write=children.write_note):
+        if (tmp_path / "started").exists():
+            full_until.append(time.monotonic() + 22)
+            if time.monotonic() < full_until[0]:
+                raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, content)
+        if full_until:
+            (tmp_path / "mended").touch()
+
+    monkeypatch.setattr(children, "write_note", write_unless_full)
+    db.jobs.submit("job", "one")
+    script = "touch started; until [ -e mended ]; do sleep 0.1; done"
+    db.work({"job": JobDefinition(command=["sh", "-c", script], timeout=20)}, ttl=5, until_idle=True)
+    assert db.jobs.show("one").state == "done"
 
 
 @pytest.mark.parametrize("lacking", ["threads", "descriptors"])

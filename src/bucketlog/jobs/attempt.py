@@ -288,13 +288,16 @@ class LiveAttempt:
         self._is_brief = self._is_in_line = False
 
     async def _keep_leased(self, tenure: Tenure, running: asyncio.Task[None]) -> None:
-        """Returns once the code has ended, or is about to. Only time under a lease counts towards the timeout."""
+        """Returns once the code has ended, or is about to. Only unfrozen time under a lease counts to the timeout."""
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
+        excused_s = 0.0
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, env.now()
             self._tell_stand_in(left_s)
             await _race(lease.lost(), running, timeout_s=left_s)
-            left_s -= min(env.now(), lease.deadline.at) - began_at
+            frozen_s = self._ending.frozen_s - excused_s
+            excused_s += frozen_s
+            left_s -= min(env.now(), lease.deadline.at) - began_at - frozen_s
             if running.done():
                 return
             if left_s <= 0:

@@ -51,6 +51,7 @@ class Ending(Struct):
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
+    frozen_s: float = 0.0  # although its lease was held
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
@@ -62,6 +63,9 @@ class Ending(Struct):
         """Work that a callable left running is let go only once the log has taken the attempt's end."""
         if self.block:
             self.block.settle(was_held)
+
+    def note_frozen(self, seconds: float) -> None:
+        self.frozen_s += seconds
 
     def note_raised(self, error: BaseException) -> None:
         self.error = f"It raised {type(error).__name__}."
@@ -264,6 +268,7 @@ class Executor:
                 stderr=relay.writing,
                 stop=stop,
                 on_lingering=on_lingering,
+                on_frozen=ending.note_frozen,
             )
             on_lingering()
             return exit

@@ -1,16 +1,21 @@
 """The child process of a job defined as `function = "module:name"`."""
 
 import asyncio
+import errno
 import inspect
 import os
 import pkgutil
 import sys
+import time
 import traceback
 from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 from bucketlog.jobs.model import RunningJob
 from bucketlog.protocol.json_text import decode_value, encode_input
+
+_DISK_PATIENCE_S: Final = 30.0  # after that, waiting would keep the job from a runner that has room
+_DISK_LOOK_S: Final = 0.25
 
 
 def main() -> None:
@@ -30,7 +35,19 @@ def main() -> None:
     if inspect.iscoroutine(result):
         result = asyncio.run(result)
     if result is not None:
-        result_file.write_bytes(encode_input(result))
+        _leave(result_file, encode_input(result))
+
+
+def _leave(result_file: Path, document: bytes) -> None:
+    give_up_at = time.monotonic() + _DISK_PATIENCE_S
+    while True:
+        try:
+            result_file.write_bytes(document)
+            return
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or time.monotonic() > give_up_at:
+                raise
+        time.sleep(_DISK_LOOK_S)
 
 
 def _load(reference: str, unstarted: Path) -> Any:

@@ -31,7 +31,8 @@ class Echo:
 
     def __init__(self) -> None:
         self._changed = threading.Condition()
-        self._unwritten: deque[bytes] = deque()  # a thread is writing the first, if there is one
+        self._unwritten: deque[bytes] = deque()
+        self._is_writing = False  # the first of those
         self._taken = self._written = 0  # bytes
         self._moved_at = 0.0
 
@@ -44,17 +45,15 @@ class Echo:
             if data:
                 if not self._unwritten:
                     self._moved_at = time.monotonic()
-                    try:
-                        threading.Thread(target=self._write_all, name="bucketlog echo", daemon=True).start()
-                    except RuntimeError:  # no thread is to be had just now
-                        return self._taken
                 self._unwritten.append(data)
                 self._taken += len(data)
+            self._start_writing()
             return self._taken
 
     def wait_for(self, position: int, timeout_s: float) -> bool:
         """True once it has been written that far, or its reader has stalled."""
         with self._changed:
+            self._start_writing()
             return self._changed.wait_for(partial(self._has_reached, position), timeout_s)
 
     async def catch_up(self, stop: asyncio.Event) -> None:
@@ -67,7 +66,21 @@ class Echo:
         """Waits even for a stalled reader, since this may be the only copy, unless the runner is told to stop."""
         position = self._taken
         while self._written < position and not control.is_stopping:
+            with self._changed:
+                if not self._start_writing():
+                    self._write_all()  # no job is left to be held up
             await asyncio.sleep(_LOOK_S)
+
+    def _start_writing(self) -> bool:
+        """False if that needs a thread, and none is to be had just now."""
+        with self._changed:
+            if self._unwritten and not self._is_writing:
+                try:
+                    threading.Thread(target=self._write_all, name="bucketlog echo", daemon=True).start()
+                except RuntimeError:
+                    return False
+                self._is_writing = True
+            return True
 
     def _has_reached(self, position: int) -> bool:
         return self._written >= position or self._has_stalled()
@@ -86,6 +99,7 @@ class Echo:
                 self._moved_at = time.monotonic()
                 self._changed.notify_all()
                 data = self._unwritten[0] if self._unwritten else b""
+                self._is_writing = bool(data)
 
 
 class Relay:
