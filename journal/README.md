@@ -493,3 +493,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [large-02](bug-large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
 | [oncall-06](bug-oncall-06-head-put-back-past-a-move-or-recovery.md) | a `head` that is put back to just before a move or a recovery takes writes | fixed |
 | [oncall-07](bug-oncall-07-move-back-after-a-recovery.md) | a move back, soon after a recovery, puts erased values into the live store | fixed |
+| [plain-03](bug-plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | fixed |
+| [plain-04](bug-plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | fixed |
+| [plain-05](bug-plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
