@@ -1,6 +1,6 @@
 # handed-08: Three programs work until they take a lease
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -11,6 +11,11 @@ Showed: A plain function that fakes `os.system` at the first lease gets an `expo
 Cause: A fake is taken for a tracer's wrapper. Only a mocked class is left unwrapped. A Python function binds as a
 method, and the built-in does not.
 
-Fix: None was tried, for lack of time.
+Fix: A `submit` that is a `Mock` is left alone until it ends. The replacements in `os` are objects, which do not bind.
 
-Test: `tests/known_issues/test_open_handed_on_work_bugs.py` has the first.
+Cost: None known.
+
+Test: `submit_was_mocked` and `system_as_a_class_attribute` in `tests/leases/test_wrapped_library.py`.
+
+Still open: A plain function that fakes either one. It looks the same as a tracer's wrapper, whose work must be fenced.
+Its test is in `tests/known_issues/test_open_handed_on_work_bugs.py`.

@@ -89,15 +89,6 @@ with multiprocessing.get_context("spawn").Pool(1) as pool:
         db.break_lease("x")
         run(put, [1])
 """
-INNER_LOSS = """
-ended = threading.Event()
-with contextlib.suppress(bucketlog.LeaseLost), db.lease("outer"):
-    (thread := threading.Thread(target=lambda: put(ended.wait()))).start()
-    with db.lease("inner"):
-        db.break_lease("inner")
-ended.set()
-thread.join()
-"""
 FAKED_SYSTEM = """
 os.system = lambda command: print("unchanged" if command == "make" else "changed")
 with db.lease("x"):
@@ -142,11 +133,6 @@ def test_a_thread_that_a_blocks_program_starts_unfenced_can_write(outcome):
 @open_bug("handed-06")
 def test_a_patched_method_that_was_looked_up_before_the_first_lease_fences_its_work(outcome):
     outcome(BOUND_EARLY, right="refused", wrong="saved")
-
-
-@open_bug("handed-07")
-def test_an_inner_leases_loss_lets_go_of_the_outer_blocks_thread(outcome):
-    outcome(INNER_LOSS, right="saved", wrong="refused")
 
 
 @open_bug("handed-08")

@@ -324,6 +324,57 @@ def cleared_in_a_block_that_returns(db):
         until(Path("waiting").exists)
 
 
+def thread_around_an_inner_loss(db):
+    with suppress(bucketlog.LeaseLost), db.lease("outer"):
+        threading.Thread(target=write).start()
+        with db.lease("inner"):
+            db.break_lease("inner")
+
+
+def thread_of_a_job_around_an_inner_loss(db):
+    def job(_):
+        threading.Thread(target=write).start()
+        with db.lease("inner"):
+            db.break_lease("inner")
+
+    db.commit(submit=[{"name": "job"}])
+    db.work({"job": job}, until_idle=True)
+
+
+def thread_inside_an_inner_loss(db):
+    with suppress(bucketlog.LeaseLost), db.lease("outer"), db.lease("inner"):
+        threading.Thread(target=write).start()
+        db.break_lease("inner")
+
+
+def thread_of_an_inner_block_of_a_loss(db):
+    with suppress(bucketlog.LeaseLost), db.lease("outer"), db.lease("inner"):
+        threading.Thread(target=write).start()
+        db.break_lease("outer")
+        db.put("refused", 1)
+
+
+def loss_whose_release_is_not_confirmed(db):
+    with suppress(bucketlog.LeaseLost), db.lease("x") as lease:
+        threading.Thread(target=write).start()
+
+        async def fail(_):
+            lease._lease.stop("it was released")
+            raise bucketlog.Unavailable
+
+        lease._lease._close = fail
+        raise bucketlog.LeaseLost  # as a write does before the holder has noticed
+
+
+def system_as_a_class_attribute(db):
+    with lost_block(db):
+
+        class Deployer:
+            run = os.system
+
+        Deployer().run(shlex.join(STEP) + " &")
+
+
 def thread_that_inherits_the_context(db):
     with db.lease("x"):
         threading.Thread(target=write).start()

@@ -99,6 +99,10 @@ def saves(url, tmp_path, monkeypatch):
         "submit_was_mocked",
         "submit_was_faked",
         "submit_is_traced",
+        "system_as_a_class_attribute",
+        "thread_inside_an_inner_loss",
+        "thread_of_an_inner_block_of_a_loss",
+        "loss_whose_release_is_not_confirmed",
         "traced_submit_bound_early",
     ],
 )
@@ -140,6 +144,8 @@ def test_os_system_runs_its_command_as_without_a_lease(url, tmp_path, monkeypatc
     "program",
     [
         "cleared_in_a_block_that_returns",
+        "thread_around_an_inner_loss",
+        "thread_of_a_job_around_an_inner_loss",
         "unfenced_in_a_worker",
         "unfenced_in_a_program",
         "thread_of_a_forked_child",

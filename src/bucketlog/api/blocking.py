@@ -258,7 +258,7 @@ class Database(Writes):
             self._thread.run(lease.finish())
         finally:
             if block:
-                block.settle(was_held=not lease.was_lost_at_end)
+                block.settle(was_held=not lease.was_lost_at_end, is_confirmed=lease.is_closed)
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

@@ -331,7 +331,7 @@ class AsyncDatabase(AsyncWrites):
         else:
             await lease.finish()
         finally:
-            block.settle(was_held=not lease.was_lost_at_end)
+            block.settle(was_held=not lease.was_lost_at_end, is_confirmed=lease.is_closed)
 
     def unfenced(self) -> AbstractContextManager[None]:
         """A block whose writes to this store are no part of the work under any lease that this process holds.

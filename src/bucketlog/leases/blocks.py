@@ -37,7 +37,7 @@ class Block:
         self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
         self._note: BlockNote | None = None
-        self._is_settled = False
+        self._is_settled = self._may_be_lost = False
         self._lock = threading.RLock()
 
     @property
@@ -57,18 +57,18 @@ class Block:
             self.is_open = False
             try:
                 self.fence.check()
-            except LeaseLost as loss:
-                error = loss
-            if isinstance(error, LeaseLost):  # the log may have said so before the holder has noticed
+            except LeaseLost:
                 self.settle(was_held=False)
-            elif not self._is_settled:
+            if not self._is_settled:
+                self._may_be_lost = isinstance(error, LeaseLost)  # unnoticed by the holder, or else another lease is
                 self._ending_if_held = BlockEnding.RETURNED if error is None else BlockEnding.RAISED
                 self._ending[0] = BlockEnding.UNDECIDED
                 if self._note:
                     self._note.await_ending()
 
-    def settle(self, was_held: bool) -> None:
-        """Once the release is over. Only the first call counts."""
+    def settle(self, was_held: bool, is_confirmed: bool = True) -> None:
+        """Once the release is over, which the log may not have confirmed. Only the first call counts."""
+        was_held = was_held and (is_confirmed or not self._may_be_lost)
         with self._lock:
             if self.pid == os.getpid() and not self._is_settled:
                 self._is_settled = True

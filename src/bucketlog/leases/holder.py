@@ -86,6 +86,10 @@ class HeldLease:
         unseen_s = max(renewal_s, 2 * self._checkout.health.pace_s)
         return due_at + _TOUCH_SLACK_S, renewed_at, unseen_s + _TOUCH_SLACK_S + _RETRY_S
 
+    @property
+    def is_closed(self) -> bool:
+        return self.state is LeaseState.CLOSED
+
     def check(self) -> None:
         """Raises `LeaseLost` once the lease has ended. Safe from any thread."""
         self.deadline.check()

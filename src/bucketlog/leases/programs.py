@@ -11,7 +11,7 @@ import shlex
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from functools import cache, wraps
+from functools import cache, partial, update_wrapper, wraps
 from types import FunctionType, ModuleType
 from typing import Any, Final
 
@@ -61,23 +61,32 @@ def _replacements() -> dict[int, Function]:
     """By the id of the built-in."""
     wrappers: dict[str, Function] = {"system": _system, "posix_spawn": _spawn, "posix_spawnp": _spawn}
     wrappers |= {"execv": _exec, "execve": _exec}
-    replacements = {id(it): _in_os(name, it, wrappers[name]) for name, it in vars(posix).items() if name in wrappers}
+    replacements = {id(it): _InOs(name, it, wrappers[name]) for name, it in vars(posix).items() if name in wrappers}
     if posix.execve in os.supports_fd:
         os.supports_fd.add(replacements[id(posix.execve)])
     fork_exec = importlib.import_module("_posixsubprocess").fork_exec
     return replacements | {id(fork_exec): wrapped(fork_exec, _fork_exec)}
 
 
-def _in_os(name: str, original: Function, wrapper: Function) -> Function:
-    replacement = wrapped(original, wrapper)
-    replacement.__module__, replacement.__qualname__ = "os", name  # where `pickle` looks for it
-    return replacement
+class _InOs:
+    """Like the built-in, and unlike a function, it does not become a method in a class."""
+
+    def __init__(self, name: str, original: Function, wrapper: Function) -> None:
+        update_wrapper(self, original, updated=())
+        self.__module__, self.__name__ = "os", name  # where `pickle` looks for it
+        self._call = partial(wrapper, original)
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self._call(*args, **kwargs)
+
+    def __reduce__(self) -> str:
+        return self.__name__
 
 
 @cache
 def _wrap_other_libraries() -> None:
     if os.system is not posix.system and not is_mock(os.system):  # a tracer's wrapper may hide the built-in
-        os.system = _in_os("system", os.system, _system)
+        os.system = _InOs("system", os.system, _system)
     # It starts programs in C, and a block may be the first to load it. No failure to load it may cost a lease.
     with suppress(Exception):
         loop = importlib.import_module("uvloop").Loop

@@ -43,6 +43,10 @@ class RegainedLease(Tenure):
     def was_lost_at_end(self) -> bool:
         return self._was_not_regained or self.lease.was_lost_at_end
 
+    @property
+    def is_closed(self) -> bool:
+        return self.lease.is_closed
+
     async def lost(self) -> None:
         while not self.is_lost:
             await self.lease.lost()
