@@ -464,8 +464,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [handed-04](bug-handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | partly fixed |
 | [handed-05](bug-handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | partly fixed |
 | [handed-06](bug-handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | partly fixed |
-| [handed-07](bug-handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | open |
-| [handed-08](bug-handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | open |
+| [handed-07](bug-handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed |
+| [handed-08](bug-handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | partly fixed |
 | [handed-09](bug-handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
 | [handed-10](bug-handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
 | [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | open |
