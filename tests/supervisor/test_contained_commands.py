@@ -361,6 +361,15 @@ def test_a_service_that_sees_only_processes_in_proc_can_lock_and_write(stage):
     assert stage.start(*service, BUCKETLOG, "lock", "x", "--", BUCKETLOG, "put", "k", "1").wait() == 0
 
 
+def test_no_command_starts_where_proc_shows_another_namespaces_ids(stage):
+    (stage.folder / "bucketlog.toml").write_text('[jobs.j]\ncommand = ["touch", "ran"]\n')
+    with bucketlog.open(stage.folder) as db:
+        db.jobs.submit("j")
+    for words in ["lock", "x", "--", "touch", "ran"], ["work", "--until-idle"]:
+        assert stage.start(*in_namespaces("--pid"), BUCKETLOG, *words).wait() == 2
+    assert not (stage.folder / "ran").exists()
+
+
 def test_a_hidden_boot_id_has_a_stand_in_that_no_other_boot_shares(tmp_path):
     hidden = {"/proc/sys/kernel/random/boot_id": None}
     (this_boot := tmp_path / "this").mkdir()

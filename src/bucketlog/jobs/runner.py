@@ -85,6 +85,10 @@ async def work(
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     require_text_path(checkout.folder)
+    if has_children := not all(callable(job.function) for job in definitions.values()):
+        from bucketlog.supervisor.commands import require_own_proc
+
+        require_own_proc()
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     reporter = Reporter(checkout, on_event, not async_in_threads)
@@ -103,7 +107,7 @@ async def work(
     for warning in await check_date(checkout) + await steering.introduce(checkout, definitions, served):
         reporter.warn(warning)
     checkout.follow()
-    if concurrency > (most := _most_children()) and not all(callable(job.function) for job in definitions.values()):
+    if concurrency > (most := _most_children()) and has_children:
         reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
         concurrency = most
     runner = Runner(parts, concurrency, max_jobs or math.inf)

@@ -234,6 +234,16 @@ def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]
     return files
 
 
+def require_own_proc() -> None:
+    """A keeper finds a command's processes by the ids in /proc, as does `ps`."""
+    with suppress(OSError):
+        if os.readlink("/proc/self") != str(os.getpid()):
+            raise InvalidInput(
+                "No command can be kept under a lease here, since /proc is another PID namespace's. "
+                "Mount this one's, as `unshare --mount-proc` does."
+            )
+
+
 def foreground_group() -> int | None:
     """The process group that Ctrl-C at this process's terminal would reach."""
     with suppress(OSError), open("/dev/tty", "rb", buffering=0) as terminal:

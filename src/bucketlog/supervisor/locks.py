@@ -17,7 +17,7 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.parents import InheritedFence, require_text_path
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
-from bucketlog.supervisor.commands import CannotExecute, foreground_group, watchdog
+from bucketlog.supervisor.commands import CannotExecute, foreground_group, require_own_proc, watchdog
 from bucketlog.tasks import stop
 
 INTERRUPTED = 130
@@ -80,6 +80,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
     if not argv:
         raise InvalidInput("Give a command to run under the lease.")
     require_text_path(checkout.folder)
+    require_own_proc()
     fences = ambient_fences(checkout)
     for fence in fences:
         fence.check()
