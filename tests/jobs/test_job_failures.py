@@ -9,7 +9,7 @@ from job_world import Starts, outcomes, start_runner, until
 
 from bucketlog import Conflict, DiskError, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import holds
+from bucketlog.jobs import holds, keys
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.chores import Chores
 from bucketlog.leases.election import SweeperElection
@@ -225,6 +225,27 @@ async def test_a_runner_whose_disk_stays_full_does_not_keep_its_job(world, start
         assert (await db.jobs.show("one")).state == ("done" if has_heir else "pending")
     assert outcomes(await db.jobs.wait("one", timeout=60)) == ["lost"] * has_heir + ["done"]
     assert (await db.get("total")).value == 1
+
+
+@pytest.mark.parametrize("full_s", [2, 45])
+@virtual
+async def test_a_claim_that_lands_while_its_runners_disk_is_full_costs_no_attempt(world, starts, monkeypatch, full_s):
+    def append_unless_full(frames, *more):
+        if not full_until and any(keys.running_key("one") in frame.changes({}).keys for frame in frames):
+            full_until.append(true_time() + full_s)
+        if full_until and true_time() < full_until[0]:
+            raise DiskError("The disk is full.")
+        return append(frames, *more)
+
+    db, full_until = await director(world), []
+    runner = await start_runner(world, "runner", starts.definition(attempts=1))
+    await start_runner(world, "watcher", {"other": starts.run})
+    append = checkout_of(runner.db)._local.append
+    monkeypatch.setattr(checkout_of(runner.db)._local, "append", append_unless_full)
+    await asyncio.sleep(20)
+    world.bucket.inject("lost_reply", "PUT", "head", client="runner")
+    await db.jobs.submit("job", "one")
+    assert outcomes(await db.jobs.wait("one", timeout=300)) == ["done"] and full_until
 
 
 def failing_after(trouble, starts):

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Conflict, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
@@ -26,6 +26,7 @@ _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
 _WINDING_S = 1.0
+_COPY_LOOK_S = 0.5
 _TOUCH_SLACK_S = 2.0  # past the time at which a poll or a renewal is due
 _RETRY_S = 4.0  # for a call that was pausing between tries when an outage ended
 _SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
@@ -289,6 +290,8 @@ async def commit_and_settle(
                 decision = await checkout.outcome(bytes.fromhex(unknown.id))
             except OutcomeUnknown:
                 await Retry(checkout.env).pause()
+            except (DiskError, Corrupt):  # the local copy's trouble settles nothing
+                await asyncio.sleep(_COPY_LOOK_S)
             except HistoryGone:
                 break
             else:
