@@ -497,3 +497,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [plain-04](bug-plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | fixed |
 | [plain-05](bug-plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
 | [plain-06](bug-plain-06-another-namespaces-proc.md) | in a PID namespace that sees the outer /proc, a job that exited 0 runs three times | fixed |
+| [plain-02](bug-plain-02-full-disk-loses-a-claim.md) | a disk that is briefly full loses jobs that never started | fixed |
