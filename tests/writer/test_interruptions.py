@@ -714,3 +714,16 @@ def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url
         blocking.put("other", 2)
         frames = checkout_of(blocking._inner).health.head.frames
         assert sum(bool(frame.decision_on(bytes.fromhex(id))) for frame in frames) == 1
+
+
+@pytest.mark.parametrize("swaps_before", [0, 1], ids=["grant", "release"])
+@pytest.mark.parametrize("fault", ["hold", "hold_reply"])
+@virtual
+async def test_a_leases_own_commits_are_not_named_as_the_callers(fault, swaps_before):
+    with World() as world:
+        db = (await world.start("a")).db
+        world.bucket.inject(fault, "PUT", "head", skip=swaps_before, count=1)
+        with pytest.raises(TimeoutError) as timed_out:
+            async with asyncio.timeout(1), db.lease("billing"):
+                pass
+        assert write_ids(timed_out.value) == []

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.checkout import Checkout, Fence, LocalView, as_errand
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
@@ -134,7 +134,8 @@ async def acquire(
     await checkout.require_home()
     contender = _Contender(checkout, name, ttl_s, fences)
     try:
-        return await contender.acquire(wait_s)
+        with as_errand():
+            return await contender.acquire(wait_s)
     except (Error, asyncio.CancelledError):
         await contender.line.leave()
         raise

@@ -9,7 +9,7 @@ from enum import Enum, auto
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence
+from bucketlog.checkout import Checkout, Fence, as_errand
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
@@ -197,7 +197,8 @@ class HeldLease:
         finally:
             self.stop(_RELEASED)
         try:
-            await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
+            with as_errand():
+                await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
         except LeaseLost:
             self.state = LeaseState.CLOSED  # its heartbeat stays, since watchers of a broken grant count from that
             self.was_lost_at_end = True
