@@ -1,18 +1,22 @@
 """Saved writes outlive `head`, even on a server that accepts two swaps of one version."""
 
 import asyncio
+import subprocess
+import sys
 from contextlib import suppress
 from random import Random
 
 import pytest
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
+import bucketlog
 from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
+from bucketlog_lab.store import Fault
 
 either_server = pytest.mark.parametrize("is_like_minio", [False, True])
 
@@ -312,3 +316,41 @@ async def test_a_spare_that_is_slow_to_read_stops_no_write(world):
     await a.run(a.db.put("first", 1))
     world.bucket.inject("latency", "GET", "lineages/", seconds=3)
     assert (await b.run(b.db.put("second", 2))).commit == 2
+
+
+@pytest.mark.parametrize("ending", ["closes", "stays open"])
+@pytest.mark.parametrize(
+    ("fault", "prefix"), [("lost_reply", "head"), ("slow_down", "lineages/")], ids=["lost reply", "throttled spare"]
+)
+@virtual
+async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, fault, prefix, ending):
+    world.bucket.is_like_minio = False
+    a, b = await start(world, "ab")
+    world.bucket.inject(fault, "PUT", prefix)
+    await a.run(a.db.put("saved", 1))
+    await asyncio.sleep(20)
+    world.bucket.heal()
+    await (a.run(a.db.close()) if ending == "closes" else asyncio.sleep(20))
+    world.bucket.delete("head")
+    await recover(b)
+    assert list(await joined_records(world)) == ["saved"]
+
+
+def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write(store, url, tmp_path):
+    """Its spare is refused until the script has begun to exit."""
+    script = """
+import atexit, sys, bucketlog
+db = bucketlog.open(sys.argv[1])
+atexit.register(lambda: (print(flush=True), sys.stdin.read()))
+db.put("saved", 1)
+"""
+    prefix = url.split("/", 3)[3]
+    bucketlog.init(url, tmp_path / "script")
+    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
+    command = [sys.executable, "-c", script, tmp_path / "script"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        while store.fired()[0] < 6:  # the next try is then most of a second away
+            assert process.poll() is None
+        store.clear_faults()
+    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))

@@ -133,6 +133,7 @@ class Replica:
         if isinstance(reply, Unknown):
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
+            self.spares.after_unanswered_swap(head)
             return reply
         await self.spares.after_swap(head, reply.etag)
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
@@ -297,6 +298,7 @@ class Replica:
             continues = self.latest and fresh[0].follows(self.latest[-1])
             self.latest = (self.latest + fresh if continues else fresh)[-_REMEMBERED_ROUNDS:]
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
+        self.spares.note_seen(found.header.position, found.frames)
 
     def _confirm(self, sent: Sent, confirmation: Confirmation, frames: list[Frame]) -> None:
         self._client.allowed.add(Action.READ)

@@ -6,6 +6,7 @@ reported or another round is built on it. On other servers nothing waits for a s
 """
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.checksums import is_etag_of
@@ -21,10 +22,10 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.late_uploads import get_start, take_back_if_erased
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
-from bucketlog.tasks import stop
+from bucketlog.tasks import Signal, stop
 
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
-_UPLOAD_TRIES = 4
+_UPLOAD_TRIES = 1200  # an hour or more
 _SLOWEST_BYTES_PER_S = 1000
 _PARTING_WAIT_S = 2.0
 
@@ -42,14 +43,30 @@ class Spares:
         self._put_took_s = 0.0
         self._unspared: Head | None = None
         self._upload: asyncio.Task[None] | None = None
+        self._closing = Signal()
+        self._in_doubt: dict[bytes, Head] = {}  # by chain
+
+    @property
+    def is_owed(self) -> bool:
+        """Safe from any thread."""
+        return self._upload is not None and not self._upload.done()
+
+    def after_unanswered_swap(self, head: Head) -> None:
+        """It may have landed, and its writes may be reported on the word of the log."""
+        if not self._client.bucket.may_swap_twice:
+            self._in_doubt[head.position.chain] = head
+
+    def note_seen(self, at: Position, frames: Sequence[Frame]) -> None:
+        if self._in_doubt:
+            for chain in (*(frame.chain for frame in frames), at.chain):
+                if head := self._in_doubt.pop(chain, None):
+                    self._upload_soon(head)
+            self._in_doubt = {chain: head for chain, head in self._in_doubt.items() if head.position.round > at.round}
 
     async def after_swap(self, head: Head, etag: str) -> None:
         """Raises `Unavailable` unless the round may be reported."""
         if not self._client.bucket.may_swap_twice:
-            self._unspared = head
-            if self._upload is None or self._upload.done():
-                self._upload = asyncio.create_task(self._upload_unspared())
-            return
+            return self._upload_soon(head)
         looking = asyncio.create_task(get_start(self._client, names.ANCHOR, _START_BYTES))
         try:
             await self._secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, is_own=True)
@@ -72,11 +89,18 @@ class Spares:
             await self._secure(frame, lineage_before, etag, is_own=False)
 
     async def close(self) -> None:
+        self._in_doubt.clear()
+        self._closing.notify()
         try:
             if self._upload and not self._upload.done():
                 await asyncio.wait([self._upload], timeout=_PARTING_WAIT_S)
         finally:
             await stop(self._upload)
+
+    def _upload_soon(self, head: Head) -> None:
+        self._unspared = head
+        if not self.is_owed:
+            self._upload = asyncio.create_task(self._upload_unspared())
 
     async def _upload_unspared(self) -> None:
         """With the unsealed rounds of other processes, which may have been killed before they could."""
@@ -90,7 +114,7 @@ class Spares:
                 reply = await self._put(names.spare(at.lineage, at.round, at.chain), frames)
                 if isinstance(reply, Unknown) and reply.status != 412:  # which means that an earlier try landed
                     self._unspared = self._unspared or head
-                    await retry.pause()
+                    await self._closing.wait(retry.next_pause_s())
                 else:
                     self._spared_through = at.round
                     retry.reset()
