@@ -13,7 +13,8 @@ every release's `recover` finds it. Except on Amazon S3 the write waits for that
 upload starts as the swap is answered, a closing process waits up to 2 s for it, and the next writer includes what an
 earlier one missed.
 
-Still open: on Amazon S3, a writer that is killed or cut off during that one request, if `head` and every checkout with
+Still open: on Amazon S3, a writer that is killed or cut off before that request succeeds, or that ends with an async
+database still open, if `head` and every checkout with
 the round are then lost before the next write. `recover` says that writes after its commit are missing.
 
 Tried: Waiting for the spare on Amazon S3 too. It closes the gap, but fails two tests of the write path at S3's latency:
@@ -25,6 +26,7 @@ about 870 tests of the writer, the replica and the promises, 19 more failed, bes
 spare. All missed a limit on time, turns or requests, and some were tests of faults. A far writer beside a near one waited
 up to 3.5 s where 2.3 s is allowed, one behind a dead combiner waited too long, and a starved combiner kept its role. So the
 timetables of posting and of taking over would have to be worked out again, for rounds of two requests. It was not kept.
+Over the whole suite, 31 of about 5,500 tests failed.
 
 Two cheaper ways do not work. A spare that is sent beside the swap would let `recover` take a round that lost its race for
 a saved one. If only the round's maker waits, a posted write is still reported on the word of `head` alone.
@@ -32,7 +34,7 @@ a saved one. If only the round's maker waits, a posted write is still reported o
 Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
 of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
 
-Later: Testers found gaps in this fix: spares-01 and spares-04.
+Later: Testers found gaps in this fix: spares-01, spares-04, tally-01, tally-02 and tally-04.
 
 Test: `tests/replica/test_spares.py`. The rest is `test_a_write_outlives_head_and_a_writer_that_is_killed_at_once`, in
 `tests/known_issues/`, expected to fail.
