@@ -498,3 +498,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [plain-05](bug-plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
 | [plain-06](bug-plain-06-another-namespaces-proc.md) | in a PID namespace that sees the outer /proc, a job that exited 0 runs three times | fixed |
 | [plain-02](bug-plain-02-full-disk-loses-a-claim.md) | a disk that is briefly full loses jobs that never started | fixed |
+| [tally-01](bug-tally-01-script-exit-drops-spare.md) | a script that ends without `close` leaves its last write with no spare | fixed |
+| [tally-02](bug-tally-02-lost-reply-no-spare.md) | a swap whose reply is lost gets no spare on Amazon S3 | fixed |
+| [tally-03](bug-tally-03-lease-grant-named-as-the-write.md) | `write_ids` names a lease's grant as the caller's write | fixed |
+| [tally-04](bug-tally-04-throttled-spare-given-up.md) | a second of throttling leaves a round with no spare for good | fixed |
