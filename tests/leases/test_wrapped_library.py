@@ -1,8 +1,10 @@
 """The wrappers around the standard library, in programs that use it in their own ways."""
 
+import inspect
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -162,3 +164,10 @@ def test_work_that_was_let_go_is_saved(saves, program):
 def test_a_thread_that_inherits_the_context_is_let_go(saves, monkeypatch):
     monkeypatch.setenv("PYTHON_THREAD_INHERIT_CONTEXT", "1")
     assert saves("thread_that_inherits_the_context")
+
+
+def test_a_wrapped_method_shows_a_tracer_no_parameter_of_its_own(url, tmp_path):
+    """One that also wraps in place, as ddtrace does, passes on every parameter of the code."""
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db, db.lease("deploy"):
+        assert inspect.getfullargspec(ThreadPoolExecutor.submit).kwonlyargs == []

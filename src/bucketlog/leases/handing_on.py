@@ -71,7 +71,7 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
     with _wrapping:
         if not isinstance(owner, type) or is_mock(method := getattr(owner, name)):
             return
-        inner = inspect.unwrap(method, stop=lambda it: _code_of(it) is _call_wrapper.__code__)  # under any tracers
+        inner = inspect.unwrap(method, stop=_is_wrapped_in_place)  # under any tracers
         if (code := _code_of(inner)) and code.co_qualname == f"{owner.__name__}.{name}" and not code.co_freevars:
             _wrap_in_place(inner, wrapper)
         elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps
@@ -88,14 +88,19 @@ def _wrap_in_place(method: Any, wrapper: Function) -> None:
     original = FunctionType(method.__code__, method.__globals__, argdefs=method.__defaults__)
     original.__kwdefaults__ = method.__kwdefaults__
     method.__wrapped__ = original  # for its signature
-    # In this order, since another thread may call it meanwhile.
-    method.__kwdefaults__ = {**(method.__kwdefaults__ or {}), "_bucketlog_wrapper": partial(wrapper, original)}
-    method.__code__ = _call_wrapper.__code__
+    code = _call_wrapper.__code__
+    constants = (partial(wrapper, original) if it == "the wrapper" else it for it in code.co_consts)
+    method.__code__ = code.replace(co_consts=tuple(constants))
 
 
-def _call_wrapper(*args: Any, _bucketlog_wrapper: Function, **kwargs: Any) -> Any:
-    """Its code runs with another module's globals."""
-    return _bucketlog_wrapper(*args, **kwargs)
+def _call_wrapper(*args: Any, **kwargs: Any) -> Any:
+    """It runs with another module's globals, and a tracer would pass on a parameter. So it is given a constant."""
+    wrapper: Any = "the wrapper"
+    return wrapper(*args, **kwargs)
+
+
+def _is_wrapped_in_place(function: object) -> bool:
+    return (code := _code_of(function)) is not None and code.co_qualname == _call_wrapper.__qualname__
 
 
 def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any) -> Any:
