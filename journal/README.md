@@ -502,3 +502,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tally-02](bug-tally-02-lost-reply-no-spare.md) | a swap whose reply is lost gets no spare on Amazon S3 | fixed |
 | [tally-03](bug-tally-03-lease-grant-named-as-the-write.md) | `write_ids` names a lease's grant as the caller's write | fixed |
 | [tally-04](bug-tally-04-throttled-spare-given-up.md) | a second of throttling leaves a round with no spare for good | fixed |
+| [wraps-03](bug-wraps-03-tracer-after-a-lease.md) | a tracer that is turned on after a lease breaks thread pools | fixed |
