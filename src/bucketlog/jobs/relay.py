@@ -132,6 +132,7 @@ class Relay:
 
     def _on_readable(self) -> None:
         self._loop.remove_reader(self._reading)
+        os.set_blocking(self._reading, True)  # uvloop turns that off for what it watches
         if not (first := self._read()):
             self._end()
             return
