@@ -503,3 +503,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tally-03](bug-tally-03-lease-grant-named-as-the-write.md) | `write_ids` names a lease's grant as the caller's write | fixed |
 | [tally-04](bug-tally-04-throttled-spare-given-up.md) | a second of throttling leaves a round with no spare for good | fixed |
 | [wraps-03](bug-wraps-03-tracer-after-a-lease.md) | a tracer that is turned on after a lease breaks thread pools | fixed |
+| [wraps-04](bug-wraps-04-uvloop-kills-jobs-that-print.md) | under uvloop, a job is killed by SIGPIPE when it prints a second time | fixed |
