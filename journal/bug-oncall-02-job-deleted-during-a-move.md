@@ -15,4 +15,7 @@ Cost: A listing of the shared output, after the pause.
 Limit: If the mover is killed just then, or a checkout that is behind finishes a move to another server, the output
 stays until a runner prunes the ledger or the job is deleted again.
 
-Test: the last in `tests/copies/test_erasure_during_a_move.py`.
+Later: marks-01 was a mistake in this fix.
+
+Test: `test_the_new_place_drops_the_output_of_a_job_that_was_deleted_after_it_was_copied`, in
+`tests/copies/test_erasure_during_a_move.py`.

@@ -19,6 +19,9 @@ of an erasure before that recovery. The objects may be the last copy of commits 
 deleting them unasked would trade this for lost data. They stay, as do remains with no `head` at all, and the report
 says to erase again. A system record of the last erasure would close it, but is a change of format.
 
+Since marks-03 and marks-04 the same holds for a place that a move closed, unless the store is known to have passed its
+last round, and for a `move` back, which warns.
+
 Cost: The history at that old place goes, once the store's own begins after it.
 
 Limit: A first backup that was cut off between an erasure's `snapshot` and its `gc` looks as new as the history.

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from maintenance.test_erasure import SECRET, holds_secret
-from places import BACKUP, HOME, NEW, recover_to, start_at
+from places import BACKUP, FAR, HOME, NEW, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import joined_records, records, spares_in
 
@@ -333,3 +333,70 @@ async def test_a_move_back_keeps_what_a_recovery_left_there(is_recovered_again):
             await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
         await a.run(a.db.move(HOME))
         assert left <= set(world.bucket.keys("lineages/"))
+
+
+@pytest.mark.parametrize("is_diverged", [False, True])
+@pytest.mark.parametrize("way_back", ["move", "recover"])
+@virtual
+async def test_going_back_to_a_place_keeps_the_commits_that_a_recovery_lacked(way_back, is_diverged, caplog):
+    with World() as world:
+        [a] = await idle(world, "a")
+        await a.db.put("first", 1)
+        if is_diverged:  # the backup is then further on than the move, in another history
+            [b] = await idle(world, "b")
+            earlier = dict(world.bucket.objects)
+            for number in range(10):
+                await a.db.put("lost", number)
+        await a.run(a.db.backup(BACKUP, endpoint=FAR))
+        if is_diverged:
+            await asyncio.sleep(5)
+            a, world.bucket.objects = b, earlier
+        await a.db.put("later", SECRET)
+        await a.run(a.db.move(NEW, endpoint=FAR))
+        world.bucket.place(NEW, FAR).objects.clear()
+        await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
+        lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
+        if way_back == "move":
+            await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
+            told = caplog.text
+        else:
+            world.bucket.place(NEW, FAR).delete("head")
+            told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        assert lacked and set(lacked) <= set(holding(world.bucket))
+        assert "gc --keep-history 0" in told
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@virtual
+async def test_a_move_back_to_a_place_that_a_recovery_closed_drops_only_what_was_erased(is_erased):
+    with World() as world:
+        a = await recovered_away(world)
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        world.bucket.place(NEW).delete("head")
+        await recover_to(a, None)
+        await a.run(a.db.move(HOME))
+        assert bool(holding(world.bucket)) != is_erased
+        await (await start_at(world, "c", HOME)).db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@pytest.mark.parametrize("way_back", ["move", "recover"])
+@virtual
+async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_erased_since(way_back, is_erased):
+    with World() as world:
+        a, _ = await backed_up(world)
+        await asyncio.sleep(5)
+        left, place = set(world.bucket.keys("lineages/")) - {"lineages/anchor"}, world.bucket.place(NEW)
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        await a.run(a.db.move(NEW))
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        place.delete("head")
+        await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
+        if way_back == "move":
+            await a.run(a.db.move(HOME))
+        else:
+            place.delete("head")
+            assert ("gc --keep-history 0" in (await recover_to(a, HOME)).finding) != is_erased
+        assert not holding(world.bucket) if is_erased else left <= set(world.bucket.keys("lineages/"))
+        await (await start_at(world, "c", HOME)).db.verify(bucket=True)

@@ -79,3 +79,18 @@ async def test_the_new_place_drops_the_output_of_a_job_that_was_deleted_after_it
         held.release()
         await moving
         assert deleted and kept and outputs(place).keys() == kept
+
+
+@virtual
+async def test_a_move_that_is_run_again_in_a_diverged_checkout_deletes_no_output():
+    with World() as world:
+        diverged, mover = await idle(world, "diverged", "mover")
+        earlier = dict(world.bucket.objects)
+        for number in range(20):
+            await diverged.db.put("lost", number)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await run_job(world, "kept")
+        await mover.run(mover.db.move(NEW, endpoint=FAR))
+        await diverged.run(diverged.db.move(NEW, endpoint=FAR))
+        assert outputs(world.bucket.place(NEW, FAR)) == outputs(world.bucket) != {}

@@ -55,3 +55,18 @@ async def test_the_store_can_come_back_to_a_place_that_it_left(world, way_back):
     await db.put("later", 1)
     assert set(await records(db)) == {"first", "later"}
     await db.verify(bucket=True)
+
+
+@virtual
+async def test_the_end_mark_of_a_rehearsal_does_not_stop_a_store_that_moves_there(world):
+    [a] = await idle(world, "a")
+    await a.db.put("first", 1)
+    await a.run(a.db.backup(NEW))
+    backup = (place := world.bucket.place(NEW)).read("head")
+    await recover_to(await start_at(world, "rehearsal", NEW, follow=False), NEW, force=True)
+    place.write("head", backup)
+    await a.run(a.db.move(NEW))
+    db = (await start_at(world, "c", NEW)).db
+    await db.put("later", 1)
+    assert set(await records(db)) == {"first", "later"}
+    await db.verify(bucket=True)

@@ -118,6 +118,10 @@ class Copier:
         entries = [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
         self._listed = {entry.key: entry for entry in entries}
 
+    def has_found(self, key: str) -> bool:
+        """At the target, in the last survey."""
+        return key in self._listed
+
     def lacking_bytes(self, head: Head) -> int:
         refs: list[SnapshotRef | SegmentRef] = [*head.index.snapshots, *head.index.segments]
         return sum(ref.size for ref in refs if ref.key not in self._sound)

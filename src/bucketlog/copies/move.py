@@ -45,7 +45,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.resets.erased import delete_left_by_move
+from bucketlog.resets.erased import delete_left_behind
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
@@ -168,28 +168,36 @@ class _Mover:
                 advice=f"Run {forward_between(self._old.bucket, to.bucket, 0).again}.",
             ) from error
         await _shed_handover(self._old, opening.round)
+        has_followed = False
         if to.bucket.endpoint == self._old.bucket.endpoint:
             with suppress(Error):  # any later command follows too
                 await self._checkout.sync()
-        await self._drop_pruned_outputs()
+                has_followed = is_same_address(self._checkout.bucket, to.bucket)
+        await self._drop_pruned_outputs(opening, has_followed)
         return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
 
-    async def _drop_pruned_outputs(self) -> None:
-        """A job may have been deleted after its output was copied."""
+    async def _drop_pruned_outputs(self, opening: Position, has_followed: bool) -> None:
+        """A job may have been deleted after its output was copied. A diverged copy also lacks jobs that are kept."""
         to = self._to
+        advice = f"Delete again any job that was deleted during the move to {to.bucket.url}"
         try:
             if listed := [entry.key for entry in await to.whole_listing(names.OUTPUTS)]:
-                await to.delete(await self._env.offload(partial(output.pruned_in, self._checkout.view(), listed)))
+                view = self._checkout.view()
+                pruned = await self._env.offload(partial(output.pruned_in, view, listed))
+                if has_followed or view.position.chain == opening.chain:
+                    await to.delete(pruned)
+                elif pruned:
+                    logger.warning("%s: this checkout has not been compared with the log there.", advice)
         except Error as error:
-            logger.warning("Delete again any job that was deleted during the move to %s: %s", to.bucket.url, error)
+            logger.warning("%s: %s", advice, error)
 
     async def _finish(self, fences: Sequence[Fence]) -> Position:
-        """Gives a position at which the store has been live at the new place."""
+        """Gives a position at which the store has been live at the new place. Its chain may be the round's before."""
         to, home = self._to, None
         try:
             if not (handover := await self._handover()):
                 await self._copier.prune(first := await self._copier.back_up(reopens=True))
-                await delete_left_by_move(to, first)
+                await delete_left_behind(self._checkout, to, first)
                 posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
                 await to.delete(posts)  # that another tool copied
                 home, handover = await new_home(to), await self._close(fences)
@@ -236,6 +244,9 @@ class _Mover:
                 with suppress(Missing):
                     await self._copier.copy(head)
                     left_s = patience()
+            elif self._copier.has_found(names.spare_after(head.position)):
+                # A rehearsal's end mark, which would stop the store. After one more round the opening has another name.
+                lost_races = _RACES_BEFORE_A_TURN
             elif stranded := self._stranded_jobs(view):
                 await self._require_stopped(stranded)
                 left_s = patience()
@@ -292,7 +303,7 @@ class _Mover:
         opened = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
-        spare = names.spare(at.lineage, opened.position.round, at.chain)
+        spare = names.spare_after(at)
         with suppress(Unavailable):  # the next writer would
             await to.create(spare, encode_segment(spare, at.store_id, opened.frames[-1:])[1])
 

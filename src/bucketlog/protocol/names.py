@@ -41,6 +41,11 @@ def spare(lineage: bytes, round: int, chain: bytes) -> str:
     return f"{LINEAGES}{lineage.hex()}/segments/{round:015d}-{chain[:8].hex()}"
 
 
+def spare_after(last: Position) -> str:
+    """The next round's, on a server that may swap twice."""
+    return spare(last.lineage, last.round + 1, last.chain)
+
+
 def outline_of(segment: str) -> str:
     return segment + ".outline"
 

@@ -216,7 +216,7 @@ async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
     """No spare follows a place's last round, so that `head` could be put back and take writes. This takes the name."""
     if client.bucket.may_swap_twice:
         with suppress(Unavailable):
-            await client.swap(names.spare(last.lineage, last.round + 1, last.chain), mark, CREATE)
+            await client.swap(names.spare_after(last), mark, CREATE)
 
 
 def spares_of_unsealed(head: Head) -> set[str]:

@@ -3,8 +3,9 @@
 import math
 from contextlib import suppress
 
-from bucketlog.bucket.client import BucketClient, Missing
-from bucketlog.errors import Corrupt, Unavailable, Unfinished
+from bucketlog.bucket.client import BucketClient, Missing, logger
+from bucketlog.checkout import Checkout, read_collected_rounds
+from bucketlog.errors import Corrupt, Diverged, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Forward, forward_in, handover_in
@@ -40,31 +41,51 @@ async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:
     return None
 
 
-async def delete_left_by_move(client: BucketClient, ours: Head) -> None:
+async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Head) -> None:
     """For a move back, by a store that has been recovered since, and so refers to nothing that it left there.
 
-    Collection would spare it all as that recovery's, though no erasure since has reached it.
+    Collection would spare it all as that recovery's, though no erasure since has reached it. But it may be the last
+    copy of commits that a recovery left out.
     """
     forward = (await examine(client)).forward
-    if forward and forward.round < _recovered_at(ours) and (left := await kept_by_move(client, forward)):
-        its_own = range(_recovered_at(left), forward.round + 1)
-        keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
-        doomed = [key for key in keys if (round := names.round_of(key)) is not None and round in its_own]
-        await client.delete([key for key in doomed if "/heads/" not in key])
-        await client.delete([key for key in doomed if "/heads/" in key])  # last, since a rerun needs it
+    if not (forward and forward.round < recovered_at(ours)):
+        return
+    left, doomed_from = await kept_by_move(client, forward), math.inf
+    with suppress(Diverged, Corrupt, Missing):
+        is_reached = left is not None and await checkout.is_proven_prefix(left.position, ours)
+        collected = await read_collected_rounds(checkout.client, checkout.store_id)
+        if any(forward.round < round <= ours.position.round for round in collected):
+            doomed_from = 0
+        elif left and is_reached:
+            doomed_from = recovered_at(left)
+    rounds = await _rounds_below(client, forward.round + 1)
+    doomed = [key for key, round in rounds.items() if round >= doomed_from]
+    await client.delete([key for key in doomed if "/heads/" not in key])
+    await client.delete([key for key in doomed if "/heads/" in key])  # last, since a rerun needs it
+    if len(doomed) < len(rounds):
+        logger.warning(
+            "%s keeps objects from before a recovery, which may hold commits that it left out, and ERASED values. "
+            "To delete them, run `bucketlog gc --keep-history 0` after the move.",
+            client.bucket.url,
+        )
 
 
-def _recovered_at(head: Head) -> int:
+async def _rounds_below(client: BucketClient, floor: int) -> dict[str, int]:
+    keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
+    return {key: round for key in keys if (round := names.round_of(key)) is not None and round < floor}
+
+
+def recovered_at(head: Head) -> int:
     """The round of the recovery with which its history begins, or 0."""
     recoveries = [lineage.commit for lineage in head.index.lineages if lineage.cause == "recover"]
     return head.index.history_round if head.index.snapshots[0].reset_commit in recoveries else 0
 
 
-async def delete_before(client: BucketClient, floor: int) -> None:
+async def delete_between(client: BucketClient, first_round: int, floor: int) -> None:
     """For a recovery that has landed, and so refers to nothing that is named below its floor."""
     try:
-        keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
-        await client.delete([key for key in keys if (round := names.round_of(key)) is not None and round < floor])
+        rounds = await _rounds_below(client, floor)
+        await client.delete([key for key, round in rounds.items() if round >= first_round])
     except Unavailable as error:
         raise Unfinished(
             f"The store is recovered, but {client.bucket.url} may still hold values that were erased. {error.problem}",

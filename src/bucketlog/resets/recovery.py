@@ -36,7 +36,14 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
-from bucketlog.resets.erased import delete_before, holds_erased, kept_by_move, last_round_at, was_collected_past
+from bucketlog.resets.erased import (
+    delete_between,
+    holds_erased,
+    kept_by_move,
+    last_round_at,
+    recovered_at,
+    was_collected_past,
+)
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_lineages import noted_in, noting
@@ -108,6 +115,7 @@ class _Recovery:
         self._was_old_format = not ((status := checkout.status()) and status.origins)
         self._history_round = status.history_round if status else 0
         self._is_erasing = False  # the copy that it replaces
+        self._spared_below = 0  # what an earlier recovery left in that copy
 
     async def survey_here(self) -> Standing:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
@@ -267,7 +275,7 @@ class _Recovery:
                     await note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
             if self._is_erasing and self._left_out.commit is None:
-                await delete_before(client, start.round)
+                await delete_between(client, self._spared_below, start.round)
                 report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
@@ -330,13 +338,20 @@ class _Recovery:
         known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
         history_round = max([self._history_round, collected_round, *known])
         if holds_erased(copy, history_round, held.time - self._history_s()) if copy else last < history_round:
-            is_spent = bool(copy) or was_collected_past(last, history_round, collected_round)
+            is_spent = was_collected_past(copy.index.history_round if copy else last, history_round, collected_round)
+            if copy and not is_spent:  # a later recovery hides any erasure, so only what the store has passed may go
+                is_spent = bool(target.copy_of or self._salvage.ancestry.has(last, copy.position.chain))
+                self._spared_below = recovered_at(copy)
             self._is_erasing = is_spent and target.found.store_id == held.store_id and self._left_out.commit is None
-            self._findings.append(
-                "The store may have erased values since that copy was made, so its objects are deleted."
-                if self._is_erasing
-                else "That copy may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
-            )
+            if self._is_erasing:
+                but = ", but for any that an earlier recovery left there" * bool(self._spared_below)
+                self._findings.append(
+                    f"The store may have erased values since that copy was made, so its objects are deleted{but}."
+                )
+            if self._spared_below or not self._is_erasing:
+                self._findings.append(
+                    "That copy may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
+                )
 
     async def _collected_round(self) -> int:
         """With `head` lost, only the trail tells a checkout of a collection that it slept through."""
