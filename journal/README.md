@@ -504,3 +504,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tally-04](bug-tally-04-throttled-spare-given-up.md) | a second of throttling leaves a round with no spare for good | fixed |
 | [wraps-03](bug-wraps-03-tracer-after-a-lease.md) | a tracer that is turned on after a lease breaks thread pools | fixed |
 | [wraps-04](bug-wraps-04-uvloop-kills-jobs-that-print.md) | under uvloop, a job is killed by SIGPIPE when it prints a second time | fixed |
+| [marks-01](bug-marks-01-move-in-a-diverged-checkout-deletes-output.md) | `move`, run again in a diverged checkout, deletes jobs' output | fixed |
+| [marks-02](bug-marks-02-rehearsals-end-mark-stops-a-moved-store.md) | a rehearsal's end mark stops a store that moves to that place | fixed |
+| [marks-03](bug-marks-03-move-back-deletes-commits-a-recovery-lacked.md) | a move back deletes the last copy of commits that a recovery lacked | fixed |
+| [marks-04](bug-marks-04-recover-to-deletes-discarded-commits.md) | `recover --to` deletes commits that an earlier recovery left out | fixed |
+| [marks-05](bug-marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |

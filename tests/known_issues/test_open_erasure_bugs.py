@@ -28,9 +28,7 @@ async def test_a_third_recovery_at_the_place_that_the_first_closed_drops_what_wa
 @open_bug("rescue-03")
 @pytest.mark.parametrize("way_back", ["move", "recover"])
 @virtual
-async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_lost(
-    way_back, caplog
-):
+async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_lost(way_back, caplog):
     with World() as world:
         (a, _), place = await backed_up(world), world.bucket.place(NEW)
         await a.run(a.db.move(NEW))
