@@ -31,10 +31,12 @@ Four more were real: [lead-26](bug-lead-26-import-revives-erased.md), [lead-27](
 
 Testers and fixers left these, from reading the code unless it says otherwise:
 
-- The simulation's seed 4516 fails "job spent" at 83e2820. The recovery had no part in it. Under that seed's tiny tuning a
-  claim took 13 s to land, over four TTLs, and its runner heard of it ahead of its own copy. A lease needs a recent `head` that
-  shows it, so this one had lapsed at once. Regaining it took longer than a TTL too, so the job showed as `lost` for 5 s, and
-  then ran once. It is an overload like [extra-03](bug-extra-03-overfull-link.md), and at the default TTL needs a commit of 60 s.
+- With no free file descriptors, a call that imports a module on first use may raise a raw `OSError`, and not `DiskError`.
+  There are about 160 such imports. Not run.
+- In a tester's run on SeaweedFS with restarts of the server, two writes took 7 and 9 s. The cause is unknown.
+- The simulation's seed 704190 fails "failed by an outage" at c3f3903, and the checker is at fault. Only PUTs of `head` were held.
+  A job's write with a timeout of 2 s gave up after 16 s of unbroken renewals, as [the manual](../docs/jobs.md#outages) allows.
+  `_check_endings` has no excuse for that, so another seed may do the same.
 - Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
   block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
 - Taking a lease can last two timeouts while PUTs fail.

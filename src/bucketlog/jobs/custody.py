@@ -19,6 +19,7 @@ from bucketlog.bucket.client import Retry
 from bucketlog.checkout import Checkout, Fence, LocalView
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs import holds, keys, ledger
+from bucketlog.jobs.late_claims import LateClaims
 from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.states import Move
@@ -37,6 +38,7 @@ _PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, Disk
 _FIRST_PAUSE_S: Final = 0.01  # the last of a fan-in is refused once, and the next step waits for its second try
 _LONGEST_PAUSE_S: Final = 2.0
 _WITHDRAWING_S: Final = 2.0
+_MOST_LATE_CLAIMS: Final = 2  # then another runner may do better
 _DISK_PATIENCE_S: Final = 30.0
 _DISK_LOOK_S: Final = 1.0
 
@@ -74,11 +76,13 @@ class Custody:
         self._lineage = checkout.position.lineage
         self._enclosing = own_fences(checkout)  # of the runner itself
         self._waiting = entry
+        self._late = LateClaims(checkout, ttl_s)
         self.id = entry.id
         self.claim = claim
 
     async def take(self, request: Request, fences: Sequence[Fence] = ()) -> None:
         """Claim the job, in one commit with `request`. Raises `Conflict` if it has gone to someone else."""
+        stirring = asyncio.create_task(self._late.keep_stirring())
         try:
             await self._take(request, [*fences, *self._enclosing])
         except asyncio.CancelledError:
@@ -86,14 +90,19 @@ class Custody:
                 async with asyncio.timeout(_WITHDRAWING_S):
                     await self._withdraw()
             raise
+        finally:
+            stirring.cancel()
         self.claim = replace(self.claim, first_generation=self.lease.generation)
 
-    async def _withdraw(self) -> None:
+    async def _withdraw(self) -> bool:
         """Left alone, a claim that landed would cost the job an attempt."""
         await self._checkout.settle_doubts()
         if (job := await self._read()) and job.grant:
             unclaiming = ledger.transition(job.entry, job.stored, f"job {self.id}: not started")
             await self._checkout.commit(closing(job.grant, unclaiming))
+            await Heartbeat(self._checkout, job.grant).delete()
+            return True
+        return False
 
     async def _take(self, request: Request, fences: Sequence[Fence]) -> None:
         try:
@@ -104,8 +113,15 @@ class Custody:
             write_id = bytes.fromhex(unknown.id)
             with suppress(HistoryGone):
                 await self._persist(lambda: self._checkout.outcome(write_id))
-        if not await self.regain():
-            raise Conflict(f"The job {self.id!r} is no longer waiting.")
+        if not await self._persist(self._regain_or_withdraw, also=Conflict):
+            raise Conflict(f"The job {self.id!r} is no longer this runner's to start.")
+
+    async def _regain_or_withdraw(self) -> bool:
+        if self._late.count >= _MOST_LATE_CLAIMS:
+            await self._checkout.sync()
+            if await self._withdraw():
+                return False
+        return await self._try_to_regain(even_if_cancelled=False)
 
     async def regain(self, even_if_cancelled: bool = False) -> bool:
         """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else.
@@ -207,7 +223,10 @@ class Custody:
     async def _obtain(self, request: Request, replaces: Grant | None, fences: Sequence[Fence] = ()) -> HeldLease:
         claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
         request = ledger.joined(request, claiming)
-        return await obtain(self._checkout, job_lease(self.id), self._ttl_s, request, fences=fences, revoked=replaces)
+        name, noting = job_lease(self.id), None if self.tenure else self._late.add
+        return await obtain(
+            self._checkout, name, self._ttl_s, request, fences=fences, revoked=replaces, on_pending=noting
+        )
 
     async def _read(self) -> OwnJob | None:
         job = await self._checkout.read(self._own_job, None)

@@ -37,7 +37,6 @@ _LEAST_LATENESS_S: Final = 0.1
 _PATIENCE_TTLS: Final = 10
 _OWN_PAUSE_S: Final = 2.0  # after which it was probably paused along with the runner
 _KEEPING: Final = "keeping"
-_FOREIGN_COUNTERS: Final = 1 << 63  # the holder's own start at 1
 
 
 class StandingIn:
@@ -162,8 +161,7 @@ class StandingIn:
                     etag = CREATE if hint is Hint.MISSING else ""
                 case _:
                     break
-            counter = _FOREIGN_COUNTERS + checkout.env.random.getrandbits(62)
-            if etag and isinstance(await heartbeat.renew(counter, etag, timeout_s), Stored):
+            if etag and isinstance(await heartbeat.stir(etag, timeout_s), Stored):
                 return True
             await asyncio.sleep(max(TICK_S, grant.ttl_s / 30))
         return False

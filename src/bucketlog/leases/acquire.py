@@ -57,6 +57,7 @@ async def obtain(
     *,
     fences: Sequence[Fence] = (),
     revoked: Grant | None = None,
+    on_pending: Callable[[HeldLease], None] | None = None,
 ) -> HeldLease:
     """Commit a grant together with `extra`. Raises `Conflict` unless the lease is free, or is held by `revoked`.
 
@@ -67,6 +68,8 @@ async def obtain(
     holdings = holdings_of(checkout)
     while True:
         lease = holdings.begin(name, terms := _new_terms(checkout, ttl_s))
+        if on_pending:
+            on_pending(lease)
         try:
             decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, lease)
             holdings.note_granted(lease, decision)

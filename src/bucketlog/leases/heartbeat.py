@@ -24,6 +24,7 @@ _OUTDATED: Final = _DEPARTED + b"the upgrade"
 _ARRIVED: Final = b"came at "
 _BROKEN: Final = b"broken as "
 _COUNTER_BYTES: Final = 8
+_FOREIGN_COUNTERS: Final = 1 << 63  # a `Renewal`'s start at 1
 _FRONT_BYTES: Final = 1024
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
@@ -101,6 +102,10 @@ class Heartbeat:
 
     async def renew(self, counter: int, replaces: str, timeout_s: float) -> Stored | Unknown:
         return await self._put(counter.to_bytes(_COUNTER_BYTES), replaces, timeout_s)
+
+    async def stir(self, replaces: str, timeout_s: float) -> Stored | Unknown:
+        """Make watchers count again. It moves no deadline."""
+        return await self.renew(_FOREIGN_COUNTERS + self._checkout.env.random.getrandbits(62), replaces, timeout_s)
 
     async def place_marker(self, number: int) -> Stored | Unknown:
         """Where there is no heartbeat. A holder of any release renews over it. No two may have the same number."""

@@ -1,0 +1,54 @@
+"""Keeps watchers off a claim whose lease has lapsed before the job could start.
+
+What made it late slows its repair too, and a watcher that came first would spend an attempt. This only delays a
+takeover: no deadline moves, and only a heartbeat that is there and has not been ended is changed.
+"""
+
+import asyncio
+from typing import Final
+
+from bucketlog.checkout import Checkout
+from bucketlog.leases.heartbeat import Heartbeat, Renewed
+from bucketlog.leases.holder import HeldLease, LeaseState
+from bucketlog.tasks import run_all
+
+_LONGEST_S: Final = 60.0  # for each grant, or a runner that cannot commit would keep the job
+_LOOKS_PER_TTL: Final = 6
+
+
+class LateClaims:
+    """The leases that one attempt asks for before it starts."""
+
+    def __init__(self, checkout: Checkout, ttl_s: float) -> None:
+        self._checkout = checkout
+        self._ttl_s = ttl_s
+        self._leases: list[HeldLease] = []
+
+    def add(self, lease: HeldLease) -> None:
+        self._leases.append(lease)
+
+    @property
+    def count(self) -> int:
+        """Of those that are lost, and may have been granted."""
+        return sum(map(_is_late, self._leases))
+
+    async def keep_stirring(self) -> None:
+        ends_at: dict[HeldLease, float] = {}
+        while True:
+            await asyncio.sleep(self._ttl_s / _LOOKS_PER_TTL)
+            now, due = self._checkout.env.now(), []
+            for lease in reversed(self._leases):
+                if _is_late(lease) and now < ends_at.setdefault(lease, now + _LONGEST_S):
+                    due.append(lease)
+                if lease.state is LeaseState.HELD:  # its grant replaced any earlier one
+                    break
+            await run_all([self._stir(lease) for lease in due])
+
+    async def _stir(self, lease: HeldLease) -> None:
+        heartbeat, timeout_s = Heartbeat(self._checkout, lease.grant), self._ttl_s / 2
+        if isinstance(found := await heartbeat.read(timeout_s), Renewed):
+            await heartbeat.stir(found.etag, timeout_s)
+
+
+def _is_late(lease: HeldLease) -> bool:
+    return lease.is_lost and not lease.is_closed

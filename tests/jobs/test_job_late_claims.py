@@ -1,0 +1,58 @@
+"""A claim whose lease lapses before it is heard of costs no attempt, since nothing was started. Times are virtual."""
+
+import asyncio
+
+import pytest
+from job_world import outcomes, start_runner
+
+from bucketlog_lab.simulation import virtual
+
+TTL = 3
+
+
+def slow_head(world, seconds, client=None):
+    return world.bucket.inject("latency", "GET,PUT", "head", client=client, seconds=seconds)
+
+
+@pytest.mark.parametrize("seconds", [1.8, 2, 2.5, 3, 4])
+@virtual
+async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(world, starts, seconds):
+    db = (await world.start("director", max_staleness=0)).db
+    for name in "ab":
+        await start_runner(world, name, starts.definition(attempts=1), ttl=TTL)
+    await db.jobs.submit("job", "first", {"seconds": 0}, delay=30)
+    await db.jobs.submit("job", "next", {"seconds": 0}, after=["first"], when="ended")
+    await asyncio.sleep(25)
+    fault = slow_head(world, seconds)
+    await asyncio.sleep(300)
+    world.bucket.heal(fault)
+    assert [outcomes(await db.jobs.wait(id, timeout=120)) for id in ("first", "next")] == [["done"]] * 2
+    assert len(starts) == 2
+
+
+@virtual
+async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, starts):
+    db = (await world.start("director", max_staleness=0)).db
+    await start_runner(world, "slow", starts.definition(attempts=1), ttl=TTL)
+    slow_head(world, 4, "slow")
+    await db.jobs.submit("job", "one", {"seconds": 0})
+    while (await db.jobs.show("one")).state != "running":
+        await asyncio.sleep(0.1)
+    await start_runner(world, "quick", starts.definition(attempts=1), ttl=TTL)
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
+    assert len(starts) == 1
+
+
+@virtual
+async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(world, starts):
+    db = (await world.start("director", max_staleness=0)).db
+    await start_runner(world, "slow", starts.definition(), ttl=TTL)
+    fault = slow_head(world, 4, "slow")
+    await db.jobs.submit("job", "one", {"seconds": 0})
+    while (await db.jobs.show("one")).state != "running":
+        await asyncio.sleep(0.1)
+    world.bucket.heal(fault)  # or it would strike in place of the next
+    for prefix in "head", "inbox/":
+        world.bucket.inject("outage", "PUT", prefix, client="slow")
+    await start_runner(world, "quick", starts.definition(), ttl=TTL)
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["lost", "done"]
