@@ -1,8 +1,10 @@
 """A prefix that one commit cannot hold is deleted in several."""
 
+import asyncio
+
 import pytest
 
-from bucketlog import Unfinished
+from bucketlog import Unfinished, write_ids
 from bucketlog.protocol import documents
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -81,3 +83,19 @@ async def test_a_rewind_stops_the_steps(monkeypatch):
         with pytest.raises(Unfinished, match="rewound"):
             await node.run(node.db.delete_prefix("r/", on_step=rewind_once))
         assert len(await node.run(keys_of(node))) == KEYS + 2
+
+
+@virtual
+async def test_a_delete_that_is_cancelled_between_steps_names_those_that_are_saved(monkeypatch):
+    with World() as world:
+        node = await filled(world)
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS - 1)
+        before = node.db.position.commit
+
+        async def delete():
+            with pytest.raises(asyncio.CancelledError) as cancelled:
+                await node.db.delete_prefix("r/", on_step=lambda _: asyncio.current_task().cancel())
+            return write_ids(cancelled.value)
+
+        [id] = await node.run(delete())
+        assert (await node.run(node.db.outcome(id))).commit == before + 1

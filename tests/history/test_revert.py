@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records
 
-from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, Unavailable, Unfinished
+from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import differences, revert
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -259,3 +259,22 @@ async def test_too_many_keys_for_one_commit_are_all_checked_first_and_can_be_fin
         done = await db.revert(mistake, skip_changed=True)
         assert (done.deleted, done.commits) == (69, 3)
         assert await values(db) == {"k/000": "old", "k/099": "theirs"}
+
+
+@pytest.mark.parametrize(
+    ("keys", "step", "raised"), [(30, 1, OutcomeUnknown), (50, 1, Unfinished), (50, 2, Unfinished)]
+)
+@virtual
+async def test_an_unknown_step_is_not_taken_for_the_whole_revert(monkeypatch, keys, step, raised):
+    monkeypatch.setattr(differences, "MAX_COMMIT_RECORDS", 30)
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        mistake = await bulk_import(db, {f"k/{n:03d}": n for n in range(keys)})
+        loss = world.bucket.inject("lost_reply", "PUT", "head", count=1, skip=step - 1)
+        world.bucket.on_write = lambda key, _: key == "head" and loss.fired and world.bucket.inject("outage")
+        with pytest.raises(raised):
+            await db.revert(mistake)
+        world.bucket.on_write = None
+        world.bucket.heal()
+        await db.revert(mistake, skip_changed=True)
+        assert await values(db) == {}

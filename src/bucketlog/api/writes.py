@@ -10,7 +10,7 @@ from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.forks import FORKED
-from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence
+from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence, naming_writes
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
@@ -62,7 +62,8 @@ class AsyncWrites:
         `on_step` is given each commit but the last, with the count so far. After `Unfinished`, call it again.
         """
         whole = build_request(delete_prefix=[prefix], message=message)
-        return await delete_in_steps(self._checkout, self._save, whole, on_step)
+        with naming_writes():
+            return await delete_in_steps(self._checkout, self._save, whole, on_step)
 
     async def patch(self, key: str, fields: object, *, if_version: int | None = None, message: str = "") -> Saved:
         """Merge fields into a record, as RFC 7386 says: None removes one. Patches do not conflict with one another."""

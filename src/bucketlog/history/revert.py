@@ -59,6 +59,7 @@ class Revert:
         self._done = _Tally()
         self._planned_at = 0
         self._saved: list[Decision] = []
+        self._is_in_steps = False
 
     async def run(self, dry_run: bool, submitted_in: Callable[[Changes], list[str]]) -> Reverted:
         """`submitted_in` finds the ids of new jobs among a commit's changes."""
@@ -69,10 +70,16 @@ class Revert:
             tally, only = await self._check()
             jobs = submitted_in(await self._system_changes())
             if not dry_run:
+                self._is_in_steps = only is None
                 await self._write(*only) if only else await self._write_all()
                 tally = self._done
         except Error as error:
-            if not self._saved or isinstance(error, OutcomeUnknown):
+            if self._is_in_steps and isinstance(error, OutcomeUnknown):  # whose id would settle only one of them
+                raise Unfinished(
+                    f"The revert put back {self._done.restored + self._done.deleted:,} records, and then stopped at a "
+                    "commit that may or may not be saved. Finish it with `--skip-changed`."
+                ) from error
+            if not self._saved:
                 raise
             cause = f"{error.key!r} was changed" if isinstance(error, Conflict) and error.key else type(error).__name__
             raise Unfinished(
@@ -122,6 +129,7 @@ class Revert:
                 # Half the keys take half the time, and so meet a quarter of the rivals.
                 count = max(int(count / 2 / math.sqrt(plan.rivals or 1)), _SMALLEST_PIECE)
                 plan, left_s = await plan_piece(), checkout.env.patience(checkout.timeout_s)
+            self._is_in_steps |= count < len(batch.keys)
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:

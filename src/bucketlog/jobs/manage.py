@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, LeaseLost, Unavailable, Unfinished
+from bucketlog.errors import Conflict, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
@@ -128,10 +128,12 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
                 await checkout.commit(request, ambient_fences(checkout))
         except Conflict:
             size = max(1, size // 2)  # runners are taking these very jobs
-        except (Unavailable, LeaseLost) as error:
-            if not changed:
+        except (Unavailable, LeaseLost, OutcomeUnknown) as error:
+            in_doubt = len(batch) if isinstance(error, OutcomeUnknown) else 0
+            if not (changed or (in_doubt and size < len(left))):
                 raise
-            stopped = f"It changed {len(changed):,} jobs, and then stopped ({type(error).__name__})."
+            count = f"{len(changed):,} or {len(changed) + in_doubt:,}" if in_doubt else f"{len(changed):,}"
+            stopped = f"It changed {count} jobs, and then stopped ({type(error).__name__})."
             raise Unfinished(f"{stopped} Run it again to finish.") from error
         else:
             changed, left, size = changed + batch, left[size:], min(2 * size, _BATCH_JOBS)
