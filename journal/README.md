@@ -509,3 +509,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [marks-03](bug-marks-03-move-back-deletes-commits-a-recovery-lacked.md) | a move back deletes the last copy of commits that a recovery lacked | fixed |
 | [marks-04](bug-marks-04-recover-to-deletes-discarded-commits.md) | `recover --to` deletes commits that an earlier recovery left out | fixed |
 | [marks-05](bug-marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |
+| [large-03](bug-large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | fixed |
+| [steps-01](bug-steps-01-one-step-taken-for-all.md) | one commit of several is taken for the whole call | fixed |
