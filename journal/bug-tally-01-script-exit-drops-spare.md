@@ -8,8 +8,11 @@ Showed: In 6 of 10 tries, with `head` and that checkout lost before the next wri
 
 Cause: On Amazon S3 the spare follows the write, and at exit only a combiner was closed.
 
-Fix: A blocking database that owes a spare is closed at exit too.
+Fix: `replica/exits.py` has the process wait for the upload as it ends. Closing the database at exit was tried first: see
+owed-01.
 
 Cost: Such a script ends a request later, or up to 2 s in an outage.
 
 Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write`, in `tests/replica/test_spares.py`.
+
+Limit: A write by an exit handler that was registered before bucketlog was loaded is not waited for.

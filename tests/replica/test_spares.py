@@ -336,21 +336,39 @@ async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, faul
     assert list(await joined_records(world)) == ["saved"]
 
 
-def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write(store, url, tmp_path):
-    """Its spare is refused until the script has begun to exit."""
-    script = """
-import atexit, sys, bucketlog
-db = bucketlog.open(sys.argv[1])
-atexit.register(lambda: (print(flush=True), sys.stdin.read()))
-db.put("saved", 1)
+UNCLOSED = """
+import atexit, multiprocessing, os, sys
+atexit.register(lambda: kept and kept[0].put("at exit", 1))
+import bucketlog
+
+def main(keeps=False):
+    db = bucketlog.open(sys.argv[1])
+    db.put("saved", 1)
+    kept.extend([db] * keeps)
+    print(flush=True)
+    os.read(told, 1)
+
+kept, told = [], os.dup(0)
 """
+ENDINGS = {
+    "global": "main(keeps=True)",
+    "local": "main()",
+    "forked": "multiprocessing.get_context('fork').Process(target=main).start()",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS.values(), ids=ENDINGS)
+def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write(store, url, tmp_path, ending):
+    """Its spare is refused until the script is about to end. A later exit handler may still write."""
     prefix = url.split("/", 3)[3]
-    bucketlog.init(url, tmp_path / "script")
+    bucketlog.init(url, tmp_path)
     store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
-    command = [sys.executable, "-c", script, tmp_path / "script"]
+    command = [sys.executable, "-c", UNCLOSED + ending, tmp_path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdout.readline()
         while store.fired()[0] < 6:  # the next try is then most of a second away
             assert process.poll() is None
         store.clear_faults()
     assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
+    with bucketlog.open(tmp_path, max_staleness=0) as db:
+        assert db.get("at exit").exists == ("keeps" in ending)

@@ -328,8 +328,8 @@ _opened_by: weakref.WeakKeyDictionary[Database, int] = weakref.WeakKeyDictionary
 
 @atexit.register
 def _hand_over() -> None:
-    """A script that ends with the combiner's role would leave other writers waiting for it. One may owe a spare too."""
+    """A script that ends with the combiner's role would leave other writers waiting for it."""
     for database, process in list(_opened_by.items()):
         checkout = database._inner._open_checkout
-        if process == os.getpid() and checkout and (checkout.health.has_role or checkout.health.owes_spare):
+        if process == os.getpid() and checkout and checkout.health.has_role:
             database.close()

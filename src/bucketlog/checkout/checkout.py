@@ -75,7 +75,6 @@ class Health(NamedTuple):
     has_role: bool  # of the combiner, however few post
     swapped_round: int  # the last round that it made
     sealed_key: str | None  # the last segment that it uploaded
-    owes_spare: bool  # a round that it made is not yet stored outside `head`
 
 
 class Checkout:
@@ -158,7 +157,7 @@ class Checkout:
         has_role = writer is not None and known.combining.combiner == writer.machine.id
         written = known.swapped_round, writer.rounds.builder.sealer.last_key if writer else ""
         is_combining = has_role and known.combining.is_shared and self.env.now() - known.advanced_at < 1
-        return Health(*seen, *pace, *polls, is_combining, has_role, *written, replica.spares.is_owed)
+        return Health(*seen, *pace, *polls, is_combining, has_role, *written)
 
     @property
     def poll_overdue_at(self) -> float:

@@ -20,6 +20,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
+from bucketlog.replica.exits import PARTING_WAIT_S, hold_exit_for
 from bucketlog.replica.late_uploads import get_start, take_back_if_erased
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.tasks import Signal, stop
@@ -27,7 +28,6 @@ from bucketlog.tasks import Signal, stop
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 1200  # an hour or more
 _SLOWEST_BYTES_PER_S = 1000
-_PARTING_WAIT_S = 2.0
 
 
 class Unsecured(Unavailable):
@@ -45,11 +45,6 @@ class Spares:
         self._upload: asyncio.Task[None] | None = None
         self._closing = Signal()
         self._in_doubt: dict[bytes, Head] = {}  # by chain
-
-    @property
-    def is_owed(self) -> bool:
-        """Safe from any thread."""
-        return self._upload is not None and not self._upload.done()
 
     def after_unanswered_swap(self, head: Head) -> None:
         """It may have landed, and its writes may be reported on the word of the log."""
@@ -93,14 +88,15 @@ class Spares:
         self._closing.notify()
         try:
             if self._upload and not self._upload.done():
-                await asyncio.wait([self._upload], timeout=_PARTING_WAIT_S)
+                await asyncio.wait([self._upload], timeout=PARTING_WAIT_S)
         finally:
             await stop(self._upload)
 
     def _upload_soon(self, head: Head) -> None:
         self._unspared = head
-        if not self.is_owed:
+        if self._upload is None or self._upload.done():
             self._upload = asyncio.create_task(self._upload_unspared())
+            hold_exit_for(self._upload, self._closing.notify)
 
     async def _upload_unspared(self) -> None:
         """With the unsealed rounds of other processes, which may have been killed before they could."""
