@@ -10,8 +10,8 @@ worked on. After a first fix such a job was let go at its timeout, and another r
 Cause: On waking, the runner withdrew the timeout, and the stand-in took that for the code's end. Timing out each overdue
 job under a kept GIL failed innocent ones (standin-04), so that was dropped.
 
-Fix: The stand-in keeps its lock until the code ends. Under a kept GIL it times out only a runner's sole callable, once it
-has kept that alone for a TTL and the job is a TTL overdue. Only time under a lease, or in which it kept the job alone,
+Fix: The stand-in keeps its lock until the code ends. Under a kept GIL it times out only a runner's sole callable, once the
+GIL has been kept for ten TTLs (wraps-02) and the job is a TTL overdue. Only time under a lease, or in which it kept the job alone,
 counts. What happens among several callables is in job-10.
 
 Cost: As with any thread, a job that has a retry left, or a turn under a limit, stays `running` until its code ends. A

@@ -108,6 +108,40 @@ async def main():
 
 asyncio.run(main())
 """
+# Its loop runs late, and each renewal is slow but in time.
+SLOW_RUNNER = """
+import asyncio, time
+import bucketlog
+from bucketlog.leases.heartbeat import Heartbeat
+
+async def renew_slowly(*arguments, renew=Heartbeat.renew):
+    await asyncio.sleep(7)
+    return await renew(*arguments)
+
+async def task(job):
+    for _ in range(55):
+        time.sleep(0.5)
+        await asyncio.sleep(0.01)
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        await db.work({"task": task}, ttl=24, max_jobs=1)
+
+Heartbeat.renew = renew_slowly
+asyncio.run(main())
+"""
+# A thread that is no job keeps the GIL.
+HOSTED_RUNNER = """
+import ctypes, threading
+import bucketlog
+
+def task(job):
+    (hog := threading.Thread(target=ctypes.PyDLL(None).sleep, args=[27])).start()
+    hog.join()
+
+with bucketlog.open() as db:
+    db.work({"task": bucketlog.JobDefinition(function=task, timeout=10)}, ttl=4)
+"""
 WITHOUT_SETSID = """
 import os
 
@@ -249,6 +283,19 @@ def test_a_series_of_calls_that_keep_the_gil_costs_no_job(cli, teammate):
     (cli.folder / "end").touch()
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
     assert (starts(cli), teammate.get("total").value) == (["blocking"], 1)
+
+
+def test_a_stand_in_leaves_renewals_alone_that_are_slow_but_in_time(cli, teammate):
+    teammate.jobs.submit("task", "one")
+    assert cli.start(command=[sys.executable, "-c", SLOW_RUNNER]).wait(PATIENCE_S) == 0
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
+    assert "resume job one" not in [commit.message for commit in teammate.log(system=True)]
+
+
+def test_a_sole_job_is_not_timed_out_for_another_thread_that_keeps_the_gil(cli, teammate):
+    teammate.jobs.submit("task", "one")
+    cli.start(command=[sys.executable, "-c", HOSTED_RUNNER])
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
 
 
 def start_crowded(cli, teammate, kind, hog_s, timeout_s):

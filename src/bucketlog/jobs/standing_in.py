@@ -6,7 +6,7 @@ takes new ones when it is back, as after an outage. A hang looks like a long cal
 only a sole callable.
 
 It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so of a starved runner
-that can only be a sole callable.
+that is only a sole callable, and only after those TTLs.
 """
 
 import asyncio
@@ -33,6 +33,8 @@ from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.tasks import stop
 
 _LONGEST_MESSAGE_BYTES: Final = 1 << 16
+_SHORTEST_SILENCE_S: Final = 3 * TICK_S
+_LEAST_LEAD_S: Final = 1.0  # before a heartbeat has stood still for the TTL
 _LEAST_LATENESS_S: Final = 0.1
 _PATIENCE_TTLS: Final = 10
 _OWN_PAUSE_S: Final = 2.0  # after which it was probably paused along with the runner
@@ -107,7 +109,8 @@ class StandingIn:
             if is_patient or sole:
                 self._start(_KEEPING, self._keep_jobs, None if is_patient else sole)
             # Time in which neither process could reach the bucket does not count towards a timeout.
-            call, blocked_s, counted_until = sole, self._kept_alone_s, min(now, last.renewed_at + self._kept_alone_s)
+            counted_until = min(now, last.renewed_at + self._kept_alone_s)
+            call, blocked_s = None if is_patient else sole, self._kept_alone_s
         else:
             call, counted_until = last.suspect, now
             blocked_s = now - max(self._loop_heard_at, self._paused_at, self._starved_at)
@@ -140,10 +143,19 @@ class StandingIn:
             locks = [grant for grant in own if grant.holder == author and not grant.name.startswith(JOB_LEASES)]
             return kept + locks if kept else []
 
-        if any(await asyncio.gather(*(self._change_heartbeat(checkout, it) for it in await checkout.read(grants, 0)))):
+        kept = await checkout.read(grants, 0)
+        while self._is_starved and self._may_yet_renew():
+            await asyncio.sleep(TICK_S)
+        if any(await asyncio.gather(*(self._change_heartbeat(checkout, grant) for grant in kept))):
             now = time.monotonic()
             self._kept_alone_s += min(now - self._kept_at, self._principal.ttl_s / 3)
             self._kept_at = now
+
+    def _may_yet_renew(self) -> bool:
+        """A changed heartbeat would refuse a renewal that is slow, but on its way."""
+        now, ttl_s = time.monotonic(), self._principal.ttl_s
+        is_silent = now - self._last.at > max(_SHORTEST_SILENCE_S, ttl_s / 6)
+        return not is_silent and now - self._last.renewed_at < ttl_s - max(_LEAST_LEAD_S, ttl_s / 15)
 
     def _must_keep(self, view: LocalView, entry: ledger.JobEntry) -> bool:
         """A cancelled job is let go, unless the next under its limit would then start beside it."""
