@@ -511,3 +511,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [marks-05](bug-marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |
 | [large-03](bug-large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | fixed |
 | [steps-01](bug-steps-01-one-step-taken-for-all.md) | one commit of several is taken for the whole call | fixed |
+| [owed-01](bug-owed-01-closed-before-exit-handlers.md) | a database is closed at exit before other handlers have written | fixed |
+| [wraps-01](bug-wraps-01-stand-in-beats-own-renewals.md) | the stand-in makes its own runner's renewals fail | fixed |
+| [wraps-02](bug-wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
