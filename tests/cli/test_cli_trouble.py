@@ -37,6 +37,7 @@ def test_top_does_not_take_unreadable_leases_for_none(cli, teammate, store):
 def test_offline_reads_make_no_request_and_say_so(cli, teammate, store):
     cli("put", "a", "1")
     teammate.put("a", 2)
+    teammate.close()  # or its write's spare could be counted
     store.reset_stats()
     read = cli("get", "a", "--offline")
     assert read.out == "1\n" and "offline" in read.err
