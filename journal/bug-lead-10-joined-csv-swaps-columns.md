@@ -12,4 +12,7 @@ its people had their first and last names swapped.
 **Fix.** A row that has the header's names in another order is refused. One that repeats the header as it is shifts no cell, and
 is still a record, since refusing it would break imports that work. A header with other names cannot be told from a row.
 
+**Cost.** A real row whose cells are the header's names in another order is refused too, as its bytes are the same. Rename a
+column to import it.
+
 **Test.** `test_a_second_file_with_its_columns_in_another_order_is_refused`.
