@@ -4,8 +4,8 @@ import asyncio
 from contextlib import suppress
 
 import pytest
+from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
 from maintenance.test_erasure import SECRET, holds_secret
-from places import BACKUP, FAR, HOME, NEW, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import joined_records, records, spares_in
 
