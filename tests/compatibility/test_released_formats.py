@@ -45,6 +45,16 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, t
         assert db.commit(add={"count": 1}).totals == {"count": 31}
 
 
+@pytest.mark.parametrize(
+    "expected", [Path(__file__).with_name("format-2-cef008b.tar.gz")], indirect=True, ids=["0.2.2"]
+)
+def test_a_recovery_takes_the_writes_that_only_spares_hold(expected, store, tmp_path):
+    store.delete(expected["url"] + "/head")
+    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True)
+    with bucketlog.open(tmp_path / "checkout", follow=False) as db:
+        assert describe(db)["records"] == expected["bucket"]["records"] != expected["checkout"]["records"]
+
+
 @in_format_1
 def test_the_checkout_opens_offline_then_catches_up_upgrades_and_writes(expected, store, tmp_path):
     with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:

@@ -1,4 +1,4 @@
-"""What 067cb2b (0.2.0) left in format 2: a store, its backup, an old place, two checkouts and a killed move."""
+"""What 067cb2b (0.2.0) and cef008b (0.2.2) left: a store, its backup, an old place, two checkouts and a killed move."""
 
 from functools import partial
 
@@ -9,14 +9,18 @@ from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
 from upkeep_helpers import recover
 
 from bucketlog import aio
+from bucketlog.protocol.places import is_end_mark
 from bucketlog_lab.simulation import true_time, virtual
 
-released = partial(released_places, format="067cb2b")
+
+@pytest.fixture(params=["067cb2b", "cef008b"])
+def released(request):
+    return partial(released_places, format=request.param)
 
 
 @pytest.mark.parametrize("name, url", [("checkout", HOME), ("new", HOME), ("reader", BACKUP), ("away", FIRST)])
 @virtual
-async def test_each_place_and_checkout_opens_whole(name, url):
+async def test_each_place_and_checkout_opens_whole(released, name, url):
     async with released() as (world, expected):
         await assert_whole(db := (await start_at(world, name, url)).db, expected)
         assert not (await db.verify(bucket=True)).repaired
@@ -26,7 +30,7 @@ async def test_each_place_and_checkout_opens_whole(name, url):
 
 
 @virtual
-async def test_the_checkout_is_read_offline():
+async def test_the_checkout_is_read_offline(released):
     async with released() as (world, expected):
         world.bucket.inject("outage")
         db = (await world.start("checkout", follow=False, max_staleness=None)).db
@@ -35,7 +39,7 @@ async def test_the_checkout_is_read_offline():
 
 
 @virtual
-async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl():
+async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl(released):
     async with released() as (world, _):
         db, runs, began_at = (await world.start("checkout")).db, [], true_time()
         async with db.lease("deploy", wait=None):
@@ -49,7 +53,7 @@ async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl():
 
 
 @virtual
-async def test_it_takes_writes_upkeep_a_backup_on_the_old_one_and_a_move():
+async def test_it_takes_writes_upkeep_a_backup_on_the_old_one_and_a_move(released):
     async with released() as (world, expected):
         db = (await world.start("checkout", follow=False)).db
         assert (await db.commit(add={"count": 1})).totals == {"count": 31}
@@ -64,7 +68,7 @@ async def test_it_takes_writes_upkeep_a_backup_on_the_old_one_and_a_move():
 
 
 @virtual
-async def test_a_lost_store_is_recovered_from_the_backup():
+async def test_a_lost_store_is_recovered_from_the_backup(released):
     async with released() as (world, expected):
         node = await start_at(world, "reader", BACKUP)
         world.bucket.objects.clear()
@@ -75,7 +79,7 @@ async def test_a_lost_store_is_recovered_from_the_backup():
 
 
 @virtual
-async def test_a_damaged_head_is_recovered():
+async def test_a_damaged_head_is_recovered(released):
     async with released() as (world, expected):
         node = await world.start("checkout", follow=False)
         await node.db.sync()
@@ -85,10 +89,25 @@ async def test_a_damaged_head_is_recovered():
 
 
 @virtual
-async def test_a_move_that_was_killed_is_finished():
+async def test_a_move_that_was_killed_is_finished(released):
     async with released("moving") as (world, expected):
         db = (await world.start("checkout", follow=False)).db
         await db.move(NEW)
         for each in db, (await start_at(world, "away", FIRST)).db:
             await assert_whole(each, expected, [f"move from {HOME} to {NEW}"])
         assert await db.put("k", 1)
+
+
+@virtual
+async def test_a_recovery_goes_past_end_marks_and_takes_the_writes_that_only_spares_hold():
+    async with released_places(format="cef008b") as (world, expected):
+        for place in map(world.bucket.place, (FIRST, HOME)):
+            assert any(is_end_mark(place.read(key)) for key in place.keys("lineages/") if "/segments/" in key)
+        node = await world.start("checkout", follow=False, max_staleness=None)
+        assert 10**12 < node.db.position.commit < expected["log"][0][0]
+        world.bucket.delete("head")
+        await recover(node)
+        found = await describe(db := (await world.start("new")).db)
+        assert [found[it] for it in ("records", "schedules")] == [expected[it] for it in ("records", "schedules")]
+        assert "waiting" in found["jobs"]
+        assert (await db.put("k", 1)).commit > expected["log"][0][0]

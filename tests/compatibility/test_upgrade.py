@@ -35,6 +35,7 @@ async def released(state="settled", format=1):
         with tarfile.open(Path(__file__).with_name(f"places-{format}.tar.gz")) as archive:
             archive.extractall(root := world.folder / "fixture", filter="data")
         expected = json.loads((root / "expected.json").read_text())
+        world.bucket.is_like_minio = expected.get("is_like_minio", False)
         await asyncio.sleep(expected["time"] + 5 - world.bucket.time())
         for path in sorted((root / state).rglob("*")):
             if path.is_file():

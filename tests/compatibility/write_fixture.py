@@ -1,6 +1,7 @@
-"""Writes a small bucket and checkout that use every stored format: python write_fixture.py FORMAT_VERSION
+"""Writes a small bucket and checkout that use every stored format: python write_fixture.py FORMAT_VERSION[-COMMIT]
 
-Run it once when a format version is first released. Never rewrite a fixture: later releases must open it.
+Run it with the release that begins a format version, or adds to one. Never rewrite a fixture: later releases must
+open it.
 """
 
 import json
@@ -8,6 +9,7 @@ import os
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -66,6 +68,7 @@ def main(version):
         with bucketlog.open(Path(scratch, "other"), follow=False, **options) as db, db.lease("deploy") as lease:
             lease.put("after/the/checkout", True)
             expected |= {"bucket": describe(db), "generation": lease.generation}
+            time.sleep(1)  # for that write's spare
             for key in store.list(url + "/"):
                 (path := root / "bucket" / key.removeprefix(url + "/")).parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(store.read(key))
@@ -75,4 +78,4 @@ def main(version):
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]))
+    main(sys.argv[1])

@@ -3,7 +3,8 @@
     python write_places.py NAME
 
 Run it with the release that is to write them. c3467f6 wrote `1`, and a draft of format 2 wrote `2`. Later
-ones are named by their commit. Never rewrite a released one.
+ones are named by their commit. Never rewrite a released one. From cef008b on, the server is like MinIO and the
+store has been recovered, so that there are spares, end marks and long commit numbers.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from bucketlog import aio
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket
@@ -67,11 +69,16 @@ def save_places(world, folder):
 
 
 async def write(world, root):
+    world.bucket.is_like_minio = True
     away = await world.start("away", follow=False)
     await away.db.put("first", 1)
     await away.db.close()
     owner = await world.start("owner", follow=False)
     await owner.db.move(HOME)
+    world.bucket.place(HOME).delete("head")
+    helper = owner.machine.new_node()
+    await aio.recover(owner.machine.path, environment=helper.env, bucket=world.bucket.place(HOME).client(helper.name))
+    await asyncio.sleep(SMALL.max_ttl_s + 1)  # until leases are granted again
     await write_history(owner.db)
     await (await world.start("checkout", follow=False)).db.close()
     await owner.db.jobs.submit("square", id="running", args=7)
@@ -82,7 +89,7 @@ async def write(world, root):
     await asyncio.sleep(12)
     await owner.db.jobs.submit("square", id="waiting", args=5)
     await owner.db.backup(BACKUP)
-    expected = {"store": await describe(owner.db), "time": world.bucket.time()}
+    expected = {"store": await describe(owner.db), "time": world.bucket.time(), "is_like_minio": True}
     save_places(world, root / "settled")
     for name in "away", "checkout":
         shutil.copytree(world.machine(name).path, root / name)
@@ -97,5 +104,6 @@ async def write(world, root):
 
 
 if __name__ == "__main__":
+    sys.tracebacklimit = 0  # or a job's stored output would name the writer's folders
     with World(tuning=SMALL, bucket=VirtualBucket(url=FIRST)) as world:
         run(write(world, world.folder / "fixture"))
