@@ -54,3 +54,12 @@ Testers and fixers left these, from reading the code unless it says otherwise:
   `test_promise_2_turns_never_overlap_under_faults_and_pauses` and `test_bucket_head_and_disk_stay_bounded_under_endless_writes`.
   So did one seed of `test_nobody_waits_for_the_download_and_each_machine_makes_one`. No lost write or wrong answer was among
   the failed checks, but whether each bound or the product is wrong has not been settled.
+
+The last testers left these, all untried:
+
+- A full disk during an outage may excuse a job's frozen time twice.
+- A rehearsal's objects stay at a place that the store later moves to.
+- After moves from A to B and back, an old `head` that is put back can make the two forward to each other.
+- An attachment's upload can end with `Unavailable` on a 412 around a move.
+- Frequent blocking puts may starve an async import.
+- The pause after "cannot start" doubles for each slot.
