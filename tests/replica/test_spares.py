@@ -336,6 +336,23 @@ async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, faul
     assert list(await joined_records(world)) == ["saved"]
 
 
+@pytest.mark.parametrize("ending", ["closes", "stays open"])
+@virtual
+async def test_on_s3_a_round_that_a_poll_shows_before_its_swap_times_out_has_a_spare(world, ending):
+    world.bucket.is_like_minio = False
+    a, b = await start(world, "ab")
+    swapping = world.bucket.inject("hang_reply", "PUT", "head", count=1)
+    writing = a.spawn(a.db.put("saved", 1))
+    await swapping.reached()
+    await a.run(a.db.sync())
+    assert not writing.done()
+    await writing
+    await (a.run(a.db.close()) if ending == "closes" else asyncio.sleep(20))
+    world.bucket.delete("head")
+    await recover(b)
+    assert list(await joined_records(world)) == ["saved"]
+
+
 UNCLOSED = """
 import atexit, multiprocessing, os, sys
 atexit.register(lambda: kept and kept[0].put("at exit", 1))

@@ -129,11 +129,11 @@ class Replica:
         self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend
     ) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
+        self.spares.note_sending(head)
         sent, reply = await self.requests.swap(head, replaces, may_send)
         if isinstance(reply, Unknown):
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
-            self.spares.after_unanswered_swap(head)
             return reply
         await self.spares.after_swap(head, reply.etag)
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)

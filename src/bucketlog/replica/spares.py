@@ -46,8 +46,8 @@ class Spares:
         self._closing = Signal()
         self._in_doubt: dict[bytes, Head] = {}  # by chain
 
-    def after_unanswered_swap(self, head: Head) -> None:
-        """It may have landed, and its writes may be reported on the word of the log."""
+    def note_sending(self, head: Head) -> None:
+        """Its writes may be reported on the word of the log, which can show them before the swap has a reply."""
         if not self._client.bucket.may_swap_twice:
             self._in_doubt[head.position.chain] = head
 
