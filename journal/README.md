@@ -515,3 +515,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wraps-01](bug-wraps-01-stand-in-beats-own-renewals.md) | the stand-in makes its own runner's renewals fail | fixed |
 | [wraps-02](bug-wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
 | [ci-01](bug-ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
+| [owed-03](bug-owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
