@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
+from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
-from test_left_out import idle
 from upkeep_helpers import joined_records, records, spares_in
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished

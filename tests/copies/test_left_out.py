@@ -4,7 +4,7 @@ import asyncio
 import random
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
+from copies.places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Conflict, Diverged, Error, Unavailable, Unfinished

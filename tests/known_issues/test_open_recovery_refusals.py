@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from copies.places import recover_to
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
 from bucketlog import Diverged, OutcomeUnknown
@@ -25,11 +25,9 @@ async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_u
         await a.db.gc(keep_history=0)
         world.bucket.delete("head")
         await recover_to(a, None)
-        try:
-            found = await records(asleep.db)
-        except Diverged as error:
-            found = error
-        expect(found == await records(a.db), f"it did not catch up: {found}")
+        expected = await records(a.db)
+        with expect_no(Diverged):
+            assert await records(asleep.db) == expected
 
 
 @open_bug("rescue-04")
