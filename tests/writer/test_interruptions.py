@@ -15,9 +15,11 @@ from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavaila
 from bucketlog.api.database import checkout_of
 from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.interface import Hint, Unknown
+from bucketlog.maintenance.maintainer import Maintainer
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.proposals import window_of
+from bucketlog.protocol.index import Configure
+from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import doubts
@@ -727,3 +729,62 @@ async def test_a_leases_own_commits_are_not_named_as_the_callers(fault, swaps_be
             async with asyncio.timeout(1), db.lease("billing"):
                 pass
         assert write_ids(timed_out.value) == []
+
+
+def named_when_signalled_at_first_swap(monkeypatch, main):
+    async def swap_and_signal(*arguments, swap=Replica.swap):
+        patch.undo()
+        await swap(*arguments)
+        runner.get_loop().call_soon(signal.raise_signal, signal.SIGINT)
+        await asyncio.Future()
+
+    with asyncio.Runner() as runner, monkeypatch.context() as patch:
+        patch.setattr(Replica, "swap", swap_and_signal)
+        with pytest.raises(KeyboardInterrupt) as ended:
+            runner.get_loop().run_until_complete(main())
+        return write_ids(ended.value)
+
+
+def test_a_signal_that_ends_run_until_complete_does_not_name_a_grant(url, tmp_path, monkeypatch):
+    async def main():
+        async with aio.open(tmp_path) as db, db.lease("billing"):
+            await db.add("paid", 100)
+
+    bucketlog.init(url, tmp_path)
+    assert named_when_signalled_at_first_swap(monkeypatch, main) == []
+
+
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_a_signal_that_ends_run_until_complete_does_not_name_unasked_upkeep(url, tmp_path, monkeypatch, is_closing):
+    async def keep_up(*_, **__):
+        await checkouts[0].commit(Request(edit=Configure()))
+
+    async def main():
+        async with aio.open(tmp_path) as db:
+            checkouts.append(checkout_of(db))
+            if not is_closing:
+                await asyncio.Future()
+
+    checkouts = []
+    bucketlog.init(url, tmp_path)
+    monkeypatch.setattr(Maintainer, "run", keep_up)
+    monkeypatch.setattr("bucketlog.maintenance.maintainer.keep_up", keep_up)
+    monkeypatch.setattr("bucketlog.maintenance.chores.is_overdue", lambda _: is_closing)
+    assert named_when_signalled_at_first_swap(monkeypatch, main) == []
+
+
+@virtual
+async def test_a_timeout_that_closes_a_database_does_not_name_another_tasks_grant():
+    async def hold(db):
+        async with db.lease("billing"):
+            pass
+
+    with World() as world:
+        a = await world.start("a")
+        world.bucket.inject("hold_reply", "PUT", "head", count=1)
+        holding = a.spawn(hold(a.db))
+        with pytest.raises(TimeoutError) as timed_out:
+            async with asyncio.timeout(1), a.db:
+                await asyncio.Future()
+        assert write_ids(timed_out.value) == []
+        await asyncio.gather(holding, return_exceptions=True)

@@ -35,7 +35,7 @@ from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, Asy
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LocalView, Polling, kept_copies, naming_writes, original_of
+from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes, original_of
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, inside, new_block, own_fences, unfenced
@@ -98,7 +98,8 @@ class AsyncDatabase(AsyncWrites):
             try:
                 if self._unasked_upkeep:  # a store may be used only by scripts too short for the background to help
                     await stop(self._unasked_upkeep)
-                    await _keep_up_if_overdue(checkout)
+                    with as_errand():
+                        await _keep_up_if_overdue(checkout)
             finally:
                 await _close(checkout)
 
@@ -700,7 +701,8 @@ async def _keep_up_the_store(checkout: Checkout) -> None:
     from bucketlog.maintenance.census import Census
     from bucketlog.maintenance.maintainer import Maintainer
 
-    await run_all([Maintainer(checkout).run(), Census(checkout).run()])
+    with as_errand():
+        await run_all([Maintainer(checkout).run(), Census(checkout).run()])
 
 
 async def _keep_up_if_overdue(checkout: Checkout) -> list[str]:

@@ -190,7 +190,7 @@ class Committer:
 
     async def close(self) -> None:
         self.is_closed = True
-        name_in_current_error(self._doubts.under_way.writes)
+        name_in_current_error(self._doubts.under_way.callers_writes)
         await self.writer.close()
         await stop(*self._settling.values())
         self._doubts.under_way.close()

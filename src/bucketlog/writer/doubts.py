@@ -79,6 +79,7 @@ def name_in_current_error(writes: Iterable[WriteState]) -> None:
 
 def enlist(write: WriteState) -> None:
     """Tell the blocks around it of a write, before it is sent."""
+    write.is_errand = _is_errand.get()
     if witness := _witness.get():
         witness(write)
     for call in _calls.get():
@@ -96,8 +97,9 @@ def as_errand() -> Iterator[None]:
         vars(error).pop("__notes__", None)
         raise
     finally:
-        _calls.reset(token)
-        _is_errand.reset(errand_token)
+        with suppress(ValueError):  # as in `naming_writes`
+            _calls.reset(token)
+            _is_errand.reset(errand_token)
 
 
 @contextmanager
@@ -146,7 +148,7 @@ def write_ids(error: BaseException) -> list[str]:
         return [error.id] if isinstance(error, OutcomeUnknown) else []
     if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
         loops = passed_through(error)
-        left = [it for each in _all_locking() for it in each.writes if it.result.get_loop() in loops]
+        left = [it for each in _all_locking() for it in each.callers_writes if it.result.get_loop() in loops]
         name_in(error, left)
         for write in filter(_may_be_saved, left):
             write.is_named = True
@@ -237,6 +239,10 @@ class _UnderWay:
     @property
     def writes(self) -> list[Write]:
         return list(self._slots)
+
+    @property
+    def callers_writes(self) -> list[Write]:
+        return [write for write in self.writes if not write.is_errand]
 
     def standing_still(self) -> list[bytes]:
         """What this process's other databases of the checkout have sent from a loop that is blocked or has stopped.
