@@ -516,3 +516,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wraps-02](bug-wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
 | [ci-01](bug-ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
 | [owed-03](bug-owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
+| [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
+| [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
