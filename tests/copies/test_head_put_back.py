@@ -1,7 +1,9 @@
 """Where spares guard `head`, one that is put back to just before a move or a recovery takes no write."""
 
+import asyncio
+
 import pytest
-from places import HOME, NEW, open_places, recover_to, start_at
+from places import HOME, NEW, THIRD, open_places, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import records
 
@@ -70,3 +72,56 @@ async def test_the_end_mark_of_a_rehearsal_does_not_stop_a_store_that_moves_ther
     await db.put("later", 1)
     assert set(await records(db)) == {"first", "later"}
     await db.verify(bucket=True)
+
+
+async def put_back_over_saved_writes(world):
+    """The checkout that it gives has not seen them."""
+    a, b = await idle(world, "a", "b")
+    await a.db.put("first", 1)
+    await b.db.sync()
+    previous = world.bucket.read("head")
+    await a.db.put("saved", 1)
+    await a.db.put("saved too", 1)
+    world.bucket.write("head", previous)
+    return b
+
+
+@virtual
+async def test_a_move_does_not_go_past_saved_writes(world):
+    b = await put_back_over_saved_writes(world)
+    with pytest.raises(Unavailable, match="bucketlog recover"):
+        await b.run(b.db.move(NEW))
+    await recover_to(b, NEW)
+    assert set(await records((await start_at(world, "c", NEW)).db)) == {"first", "saved", "saved too"}
+
+
+@pytest.mark.parametrize("to", [None, NEW])
+@virtual
+async def test_a_recovery_finds_the_saved_writes_before_any_writer_meets_them(world, to):
+    await recover_to(await put_back_over_saved_writes(world), to)
+    assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first", "saved", "saved too"}
+
+
+@virtual
+async def test_a_recovery_takes_no_busy_store_for_one_that_was_put_back(world):
+    a, b = await idle(world, "a", "b")
+    looking = world.bucket.inject("hold", "LIST", "lineages/", client="b")
+    recovering = asyncio.ensure_future(recover_to(b, None))
+    await looking.reached()
+    await a.db.put("first", 1)
+    world.bucket.heal()
+    with pytest.raises(Conflict, match="healthy"):
+        await recovering
+
+
+@virtual
+async def test_a_place_that_the_store_has_left_is_not_moved_or_recovered_again(world):
+    a, b = await idle(world, "a", "b")
+    previous = world.bucket.read("head")
+    await a.run(a.db.move(NEW))
+    world.bucket.write("head", previous)
+    with pytest.raises(Conflict):
+        await recover_to(b, None)
+    with pytest.raises(Conflict, match=NEW):
+        await b.run(b.db.move(THIRD))
+    assert open_places(world) == [NEW]

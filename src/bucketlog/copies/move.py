@@ -40,13 +40,21 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
-from bucketlog.protocol.places import Forward, Handover, Home, closed_head, handover_in
+from bucketlog.protocol.places import STOP_NOTICE, Forward, Handover, Home, closed_head, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.erased import delete_left_behind
-from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, leads_to, replace_head
+from bucketlog.resets.standing import (
+    Standing,
+    examine,
+    forward_between,
+    has_spare_after,
+    is_same_address,
+    leads_to,
+    replace_head,
+)
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
 
@@ -212,6 +220,12 @@ class _Mover:
     async def _handover(self) -> Handover | None:
         """None while the old place is open."""
         found = await examine(self._old)
+        if found.body.startswith(STOP_NOTICE):
+            self._may_be_closed = False
+            raise Unavailable(
+                f"{self._old.bucket.url} was stopped because its head may lack saved writes, so it was not moved",
+                advice="Run `bucketlog recover`, which finds them.",
+            )
         if found.forward is None:
             return None
         handover, is_ours = handover_in(found.body), leads_to(self._old.bucket, found.forward, self._to.bucket)
@@ -233,7 +247,7 @@ class _Mover:
         patience = partial(self._env.patience, checkout.timeout_s * _RACING_TIMEOUTS)
         left_s, lost_races = patience(), 0
         while left_s():
-            if lost_races >= _RACES_BEFORE_A_TURN:
+            if is_own_turn := lost_races >= _RACES_BEFORE_A_TURN:
                 lost_races, is_current = 0, await self._take_a_turn()
             else:
                 is_current = await checkout.poll(whole=True)
@@ -250,6 +264,8 @@ class _Mover:
             elif stranded := self._stranded_jobs(view):
                 await self._require_stopped(stranded)
                 left_s = patience()
+            elif not is_own_turn and await has_spare_after(old, head.position):
+                lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
                 for fence in fences:
                     fence.check()

@@ -52,7 +52,7 @@ from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.stand_in import stand_in_for
-from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head
+from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head, was_put_back
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends, remembered_home
 from bucketlog.snapshots.folding import parts_of
@@ -480,6 +480,8 @@ class _Recovery:
         except Diverged as error:
             if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
                 raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
+            return
+        if await was_put_back(self._client, head.position):
             return
         advice = "`bucketlog sync` brings this checkout up to date, and `bucketlog rewind` undoes commits."
         if self._is_elsewhere:

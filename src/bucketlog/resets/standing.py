@@ -8,7 +8,8 @@ from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Forward, Home, forward_in, handover_in
+from bucketlog.protocol.places import Forward, Home, forward_in, handover_in, is_end_mark
+from bucketlog.protocol.position import Position
 
 _MISSES_TO_BELIEVE = 4
 
@@ -70,6 +71,18 @@ def _decode(reply: Fetched) -> Standing:
         return Standing(etag, body, unwrap_first(Kind.BACKUP, body).store_id)
     head = HeadBytes(body).whole()
     return Standing(etag, body, head.position.store_id, head)
+
+
+async def has_spare_after(client: BucketClient, at: Position) -> bool:
+    """Or an end mark. Either is stored only once `head` has left that position."""
+    return client.bucket.may_swap_twice and await client.listed(names.spare_after(at)) is not None
+
+
+async def was_put_back(client: BucketClient, at: Position) -> bool:
+    """Whether `head` is at that position though a round has followed it here."""
+    if not (await has_spare_after(client, at) and (head := (await examine(client)).head) and head.position == at):
+        return False
+    return not await client.read(names.spare_after(at), is_end_mark)
 
 
 async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool:
