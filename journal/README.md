@@ -518,3 +518,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [owed-03](bug-owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
 | [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
 | [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
+| [vault-06](bug-vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
