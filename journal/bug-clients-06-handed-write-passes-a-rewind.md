@@ -10,6 +10,6 @@ Cause: The command made its write anew, under whatever lineage it then found.
 
 Fix: The id tells the round at which the host sent it, and the new write keeps the lineage of that round.
 
-Cost: If the host had not yet heard of a rewind, and the write is taken back, it is a conflict too.
+Cost: It brought [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md).
 
 Test: `test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind` in `tests/writer/test_interruptions.py`.

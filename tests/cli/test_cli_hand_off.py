@@ -171,6 +171,22 @@ def test_a_write_lands_once_if_the_host_is_struck_while_it_is_on_its_way(cli, te
     assert messages(teammate) == ["once", "next"]
 
 
+def test_a_rewind_that_its_host_had_not_heard_of_refuses_no_write(cli, teammate, store, url, monkeypatch):
+    monkeypatch.setenv("BUCKETLOG_CACHE", "off")  # or the teammate would tell it
+    host = start_host(cli)
+    assert run(cli, "-q", "add", "n") == ((0, b"1\n", b""), True)
+    store.set_faults([Fault("hold_reply", method="GET", prefix=f"{url}/head", count=1)])
+    store.wait_until_held()  # the host's poll
+    teammate.rewind(0)
+    store.set_faults([Fault("hold", method="PUT", prefix=f"{url}/head", count=1)])
+    caller = cli.start("--json", "add", "n", "5", command=CALLER)
+    until(lambda: store.fired() == [1])
+    host.kill()
+    saved, complaint = caller.communicate(timeout=PATIENCE_S)
+    assert caller.returncode == 0, complaint
+    assert json.loads(saved)["totals"] == {"n": 5}
+
+
 @contextmanager
 def outage_at_its_swap(store, url, hold):
     """It begins before the swap takes effect. Any later, and a poll might bring the verdict."""

@@ -210,6 +210,9 @@ class Checkout:
         await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
 
+    async def sync_lineage(self) -> None:
+        await self.while_progressing(self._log.sync_lineage())
+
     def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
         self._marks = [*(old for old in self._marks if not old.is_placed), mark := Mark(self.sync)]

@@ -85,6 +85,7 @@ class _GuestDatabase(AsyncDatabase):
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results
             raise _Declined
+        await self._checkout.sync_lineage()  # a caller that takes its write back keeps the lineage that it was sent in
         return await super().commit(**changes)
 
 

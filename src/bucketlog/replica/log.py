@@ -10,10 +10,12 @@ from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retr
 from bucketlog.bucket.interface import Fetched
 from bucketlog.errors import Corrupt, Error, HistoryGone
 from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Frame
-from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
+from bucketlog.replica.late_uploads import get_start
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
 from bucketlog.replica.rounds import read_attachments, read_rounds
@@ -36,6 +38,15 @@ class Log:
         """Reach a head that was current after this call began."""
         replica, sent_before = self.replica, self.replica.requests.count
         await self._poll_until(lambda: replica.known.confirmed_by > sent_before, whole=False)
+
+    async def sync_lineage(self) -> None:
+        """Reach a lineage that was current after this call began. Unless that is news, it does not wait for the log."""
+        reply = await get_start(self._client, names.HEAD, HEADER_ROOM)
+        with suppress(Error):
+            current = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header
+            if (known := self.replica.known.header) and known.position.lineage == current.position.lineage:
+                return
+        await self.sync()
 
     async def whole_head(self) -> Head:
         """Like `sync`, giving all of that head. The copy may have gone further."""
