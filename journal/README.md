@@ -519,3 +519,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
 | [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
 | [vault-06](bug-vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
+| [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
