@@ -142,6 +142,13 @@ def test_os_system_runs_its_command_as_without_a_lease(url, tmp_path, monkeypatc
         assert (os.system(command), Path("said").read_text()) == plain
 
 
+@pytest.mark.parametrize("command", ["-e", "-x; exit", "+x; exit"])
+def test_os_system_takes_no_command_for_the_shells_options(url, tmp_path, command):
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db, db.lease("x"):
+        assert os.waitstatus_to_exitcode(os.system(command)) == 127  # not found
+
+
 @pytest.mark.parametrize(
     "program",
     [

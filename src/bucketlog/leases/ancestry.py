@@ -56,7 +56,7 @@ def noted_command(command: str, parents: list[ParentLease]) -> str:
     for marker, lease in _notes(parents):
         path = shlex.quote(str(marker))
         steps.append(f"[ -e {path} ] && printf '%s %s %s\\n' $$ ${{{_START_TIME + 3}}} {shlex.quote(lease)} >>{path}")
-    return f"({'; '.join(steps)}) 2>/dev/null; exec /bin/sh -c {shlex.quote(command)} sh"
+    return f"({'; '.join(steps)}) 2>/dev/null; exec /bin/sh -c -- {shlex.quote(command)} sh"
 
 
 def _notes(parents: list[ParentLease]) -> list[tuple[Path, str]]:
