@@ -11,7 +11,16 @@ waited 20 s for a small put, against 0.9 s without the pause. Nothing was lost o
 **Cause.** A guest asks for a turn that is sized by its last large round and its latency (`timing.turn_s`), and both count time
 for which it was paused. The others wait out the whole turn, since a guest gives no sign of life.
 
-**Why it is open.** Not attempted. A shorter turn would starve a guest that really is slow, and a process does not tell its own
-pause from a slow request. A sign of life during a turn is a change to the protocol.
+**Failed attempts.** Each of two changes passed the test, but starved a guest that really is slow. These are simulated times
+for a commit of 3,000 keys beside three busy writers:
+
+| Turn | Its swap takes 4 s | Its swap takes 6 s |
+|---|---|---|
+| As it is | Saved in 8.6 s | Saved in 8.7 s |
+| By the quicker of its last two large rounds | Saved in 13.0 s | `Unavailable` |
+| At most 3.5 s | `Unavailable` | `Unavailable` |
+
+**Why it is open.** Failed writes on a slow link are worse than this delay. Leaving out the process's own pauses would miss a
+request that hung, which has the same effect. A sign of life during a turn is a change to the protocol.
 
 **Test.** `test_a_large_writer_that_was_once_paused_holds_nobody_up_when_it_is_killed`, expected to fail.
