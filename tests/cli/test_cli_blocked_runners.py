@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from namespaces import in_namespaces
 from shell import PATIENCE_S, until
 from test_cli_runners import define, outcomes, script
 
@@ -170,11 +171,11 @@ except ChildProcessError:
 """
 
 
-def start_blocked(cli, teammate, function, timeout_s=3600, limit=0, prelude=""):
+def start_blocked(cli, teammate, function, timeout_s=3600, limit=0, prelude="", before=()):
     """Gives the blocked runner, and starts another beside it."""
     os.mkfifo(cli.folder / "gate")
     teammate.jobs.submit("task", "one")
-    runner = cli.start(command=[sys.executable, "-c", prelude + RUNNER, function, str(timeout_s), str(limit)])
+    runner = cli.start(command=[*before, sys.executable, "-c", prelude + RUNNER, function, str(timeout_s), str(limit)])
     until(lambda: (cli.folder / "starts").exists() and starts(cli))
     define(cli, task=script("echo again >> starts"), other=script("true"))
     cli.start("work")
@@ -208,6 +209,13 @@ def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate, prelude):
     assert (starts(cli), teammate.get("total").value, len(stand_ins(cli))) == (["blocking"], 1, 1)
     runner.kill()
     until(lambda: not stand_ins(cli))
+
+
+def test_a_runner_has_a_stand_in_where_proc_shows_another_namespaces_ids(cli, teammate):
+    start_blocked(cli, teammate, "keeps_the_gil", before=in_namespaces("--pid", "--kill-child"))
+    assert teammate.jobs.wait("one", 25).state == "running"  # a takeover would have come by then
+    unblock(cli)
+    assert (outcomes(teammate.jobs.wait("one", PATIENCE_S)), starts(cli)) == (["done"], ["blocking"])
 
 
 @pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])

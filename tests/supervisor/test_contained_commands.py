@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
+from namespaces import in_namespaces
 from waiting import until
 
 import bucketlog
@@ -335,14 +336,6 @@ def test_each_time_namespace_has_a_clock_name_of_its_own(tmp_path):
     names = [boot_id_given({"/proc/self/timens_offsets": text}, tmp_path) for text in offsets]
     assert len(set(names)) == 3
     assert names[0] == Path("/proc/sys/kernel/random/boot_id").read_text().strip()  # as 0.1.0 names it
-
-
-def in_namespaces(*options):
-    """The words to put before a command."""
-    words = ["unshare", "--map-root-user", "--fork", *options]
-    if not shutil.which("unshare") or subprocess.call([*words, "true"]):
-        pytest.skip("this user cannot make such namespaces")
-    return words
 
 
 def test_a_time_namespace_that_is_ahead_does_not_take_a_live_lease(stage):

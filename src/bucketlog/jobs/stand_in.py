@@ -42,6 +42,7 @@ class Principal(Struct, frozen=True):
     ttl_s: float
     pid: int
     started_at: int  # of that process, whose id may be used again
+    pid_in_proc: int | None = None  # /proc may be an outer PID namespace's. A runner from before an upgrade gives none
 
 
 class Call(Struct, frozen=True):
@@ -140,13 +141,13 @@ class StandIn:
             self._socket = None
 
     def _start(self) -> None:
-        from bucketlog.supervisor.watchdog.family import has_proc, read_process
+        from bucketlog.supervisor.watchdog.family import read_process
 
-        if not (has_proc("stat") and (process := read_process(os.getpid()))):
+        if not (os.path.exists("/proc/self") and (process := read_process(int(os.readlink("/proc/self"))))):
             self._is_possible = False
             return
         workspace = os.fsencode(self._checkout.folder.parent)
-        principal = Principal(workspace, self._runner, self._ttl_s, process.pid, process.started_at)
+        principal = Principal(workspace, self._runner, self._ttl_s, os.getpid(), process.started_at, process.pid)
         python = [sys.executable, "-Pm", "bucketlog.api.stand_in", msgspec.json.encode(principal).decode()]
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:

@@ -63,7 +63,7 @@ class StandingIn:
         asyncio.get_running_loop().add_reader(runner, self._hear, runner)
         try:
             while not self._is_dismissed:
-                process, now = read_process(principal.pid), time.monotonic()
+                process, now = read_process(principal.pid_in_proc or principal.pid), time.monotonic()
                 if process is None or process.started_at != principal.started_at or process.state == b"Z":
                     break
                 if process.state in (b"T", b"t") or now - looked_at > _OWN_PAUSE_S:
