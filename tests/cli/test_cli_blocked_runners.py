@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from shell import PATIENCE_S, until
 from test_cli_runners import define, outcomes, script
 
 from bucketlog.jobs.stand_in import _WAITING
+from bucketlog_lab.store import Fault
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a stand-in only on Linux")
 
@@ -272,6 +274,18 @@ def test_of_several_jobs_only_the_one_that_blocks_the_loop_is_timed_out(cli, tea
     assert outcomes(teammate.jobs.wait("culprit", PATIENCE_S)) == ["timeout"]
     assert teammate.jobs.wait("victim", 5).state == "running"
     unblock(cli)
+    assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
+
+
+def test_a_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_the_leases(cli, teammate, store):
+    os.mkfifo(cli.folder / "gate")
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("victim", "culprit")])
+    cli.start(command=[sys.executable, "-c", CROWDED_LOOP, "itself"])
+    with open(cli.folder / "gate", "w"):  # the loop is blocked for as long as this is open
+        store.set_faults([Fault("outage")])
+        time.sleep(5)  # over the TTL
+        store.clear_faults()
+        assert outcomes(teammate.jobs.wait("culprit", PATIENCE_S)) == ["timeout"]
     assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
 
 

@@ -3,10 +3,10 @@
 A runner is *starved* while its loop runs late and a job's renewal is overdue. The stand-in then *keeps* its jobs: it
 changes their heartbeats, so that nobody takes them over. That moves no deadline: the leases still lapse, and the runner
 takes new ones when it is back, as after an outage. A hang looks like a long call, so after `_PATIENCE_TTLS` it keeps
-only a sole callable.
+only a sole callable, or one with a timeout that blocks the loop.
 
-It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so of a starved runner
-that is only a sole callable, and only after those TTLs.
+It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so while that is kept it
+blames only a sole callable, and only after those TTLs.
 """
 
 import asyncio
@@ -50,6 +50,7 @@ class StandingIn:
         now = time.monotonic()
         self._last = Tick(now, is_from_loop=False, renewed_at=now, calling=[], suspect=None)
         self._loop_heard_at = now
+        self._loop_blocked_s = 0.0  # while the GIL was free, as the thread's punctual ticks show
         self._loop_late_at = self._paused_at = self._starved_since = self._starved_at = self._kept_at = -math.inf
         self._is_starved = False
         self._kept_alone: Call | None = None
@@ -81,17 +82,23 @@ class StandingIn:
         with suppress(BlockingIOError):
             while not self._is_dismissed:
                 if data := runner.recv(_LONGEST_MESSAGE_BYTES):
-                    self._last = tick = msgspec.json.decode(data, type=Tick)
+                    tick = msgspec.json.decode(data, type=Tick)
                     if tick.is_from_loop:
                         self._note_if_late(tick.at)
-                        self._loop_heard_at = tick.at
+                        self._loop_heard_at, self._loop_blocked_s = tick.at, 0.0
+                    elif not self._is_late(gap_s := tick.at - self._last.at):
+                        self._loop_blocked_s += gap_s
+                    self._last = tick
                 else:
                     self._is_dismissed = True
                     asyncio.get_running_loop().remove_reader(runner)
 
-    def _note_if_late(self, now: float) -> None:
+    def _is_late(self, gap_s: float) -> bool:
         """A renewal waits for the GIL dozens of times, so a small share of the TTL is enough to starve it."""
-        if now - self._loop_heard_at - TICK_S > max(_LEAST_LATENESS_S, self._principal.ttl_s / 100):
+        return gap_s - TICK_S > max(_LEAST_LATENESS_S, self._principal.ttl_s / 100)
+
+    def _note_if_late(self, now: float) -> None:
+        if self._is_late(now - self._loop_heard_at):
             self._loop_late_at = now
 
     def _step(self, now: float) -> None:
@@ -99,18 +106,20 @@ class StandingIn:
         self._tasks = {purpose: task for purpose, task in self._tasks.items() if not task.done()}
         self._note_if_late(now)
         self._is_starved = now - last.renewed_at > ttl_s / 2 and now - self._loop_late_at < ttl_s / 3
-        if (sole := last.suspect if len(last.calling) == 1 else None) != self._kept_alone:
-            self._kept_alone, self._kept_alone_s = sole, 0.0
+        # Only the loop regains the leases that an outage has cost, so blocking it starves a runner too.
+        is_blamed = self._loop_blocked_s > ttl_s and last.suspect is not None and last.suspect.due_at is not None
+        if (alone := last.suspect if is_blamed or len(last.calling) == 1 else None) != self._kept_alone:
+            self._kept_alone, self._kept_alone_s = alone, 0.0
         if self._is_starved:
             if now - self._starved_at > ttl_s:
                 self._starved_since = now
             self._starved_at = now
             is_patient = now - self._starved_since < _PATIENCE_TTLS * ttl_s
-            if is_patient or sole:
-                self._start(_KEEPING, self._keep_jobs, None if is_patient else sole)
+            if is_patient or alone:
+                self._start(_KEEPING, self._keep_jobs, None if is_patient else alone)
             # Time in which neither process could reach the bucket does not count towards a timeout.
             counted_until = min(now, last.renewed_at + self._kept_alone_s)
-            call, blocked_s = None if is_patient else sole, self._kept_alone_s
+            call, blocked_s = alone if is_blamed or not is_patient else None, self._kept_alone_s
         else:
             call, counted_until = last.suspect, now
             blocked_s = now - max(self._loop_heard_at, self._paused_at, self._starved_at)
