@@ -520,3 +520,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
 | [vault-06](bug-vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
 | [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
+| [lead-31](bug-lead-31-command-taken-for-options.md) | in a lease's block, an `os.system` command that starts with `-` is taken for the shell's options | fixed |
+| [owed-06](bug-owed-06-no-stand-in-under-outer-proc.md) | in a PID namespace that sees the outer /proc, a runner has no stand-in | fixed |
+| [wraps-05](bug-wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | partly fixed |
