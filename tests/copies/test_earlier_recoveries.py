@@ -189,3 +189,53 @@ async def test_a_delete_that_only_an_earlier_recoverys_snapshot_holds_is_not_und
         world.bucket.delete("head")
         with pytest.raises(Diverged):
             await recover_to(a, None)
+
+
+async def overwrite_often(db):
+    for number in range(10):
+        await db.put("config", number)
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+@virtual
+async def test_a_backup_keeps_a_commit_that_a_recovery_left_out_though_its_key_was_written_since(is_collected):
+    with World(tuning=ON_REQUEST) as world:
+        a, behind = await idle(world, "a", "behind")
+        await behind.db.put("config", "first")
+        await a.db.put("config", "left out")
+        await a.db.snapshot()
+        await a.run(a.db.backup(BACKUP))
+        world.bucket.objects.clear()
+        await asyncio.sleep(5)
+        await recover_to(behind, None)
+        await overwrite_often(behind.db)
+        if is_collected:
+            await behind.db.snapshot()
+            await behind.run(behind.db.gc(keep_history=0))
+        world.bucket.delete("head")
+        before = set((place := world.bucket.place(BACKUP)).keys("lineages/"))
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(behind, BACKUP)
+        await recover_to(behind, BACKUP, discard=True)
+        assert before <= set(place.keys("lineages/"))
+
+
+@virtual
+async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("config", "first")
+        earlier = dict(world.bucket.objects)
+        await a.db.put("config", "left out")
+        await a.run(a.db.backup(BACKUP))
+        world.bucket.objects = earlier
+        await asyncio.sleep(5)
+        for _ in range(10):
+            await overwrite_often(b.db)
+        world.bucket.objects.clear()
+        await recover_to(b, None)
+        await overwrite_often(b.db)
+        world.bucket.objects.clear()
+        report = await recover_to(b, BACKUP)
+        assert report.replaced_head in world.bucket.place(BACKUP).keys("lineages/")
+        assert "gc --keep-history 0" in report.finding

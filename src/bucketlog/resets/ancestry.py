@@ -21,6 +21,7 @@ class Ancestry:
         self._stretches: list[Stretch] = []
         self._last: Position | None = None
         self._states: set[tuple[bytes, int, float]] = set()
+        self._recoveries: list[tuple[Position, int]] = []  # each one's fork, and its own commit
         self.lineages: dict[bytes, Lineage] = {}  # oldest first
         self.is_contradicted = False  # some of those rounds have been seen with other contents
         self.add(checkout.position, checkout.recent_frames())
@@ -39,6 +40,13 @@ class Ancestry:
         for fork in (lineage.fork for lineage in lineages if lineage.fork):
             self._states.add(_contents_at(fork))
             self._stretches.insert(0, Stretch.ending_at(fork.round, [fork.chain]))
+        self._recoveries += [(each.fork, each.commit) for each in lineages if each.fork and each.cause == "recover"]
+
+    def has_skipped(self, at: Position) -> bool:
+        """Whether it has changes whose commit numbers one of those recoveries jumped over."""
+        return any(
+            fork.commit < at.commit < commit - 1 and at.digest != fork.digest for fork, commit in self._recoveries
+        )
 
     def has_contents_of(self, at: Position) -> bool:
         return _contents_at(at) in self._states

@@ -80,7 +80,8 @@ class LeftOut:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)
         if is_ours is None and not is_closed:
-            is_ours = await self._has_records_of(url, head)
+            # The records show nothing of a commit whose keys have all been written since.
+            is_ours = not self._ancestry.has_skipped(head.position) and await self._has_records_of(url, head)
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
         # So may a `head` that a recovery left behind.
         was_left = not is_closed and head.position.round + RECOVERY_GAP <= held.round

@@ -340,7 +340,8 @@ class _Recovery:
         if holds_erased(copy, history_round, held.time - self._history_s()) if copy else last < history_round:
             is_spent = was_collected_past(copy.index.history_round if copy else last, history_round, collected_round)
             if copy and not is_spent:  # a later recovery hides any erasure, so only what the store has passed may go
-                is_spent = bool(target.copy_of or self._salvage.ancestry.has(last, copy.position.chain))
+                is_proven = target.copy_of and not self._left_out.is_in_doubt(copy, held)
+                is_spent = bool(is_proven or self._salvage.ancestry.has(last, copy.position.chain))
                 self._spared_below = recovered_at(copy)
             self._is_erasing = is_spent and target.found.store_id == held.store_id and self._left_out.commit is None
             if self._is_erasing:
