@@ -523,3 +523,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-31](bug-lead-31-command-taken-for-options.md) | in a lease's block, an `os.system` command that starts with `-` is taken for the shell's options | fixed |
 | [owed-06](bug-owed-06-no-stand-in-under-outer-proc.md) | in a PID namespace that sees the outer /proc, a runner has no stand-in | fixed |
 | [wraps-05](bug-wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | partly fixed |
+| [vault-04](bug-vault-04-recover-to-deletes-a-backups-commit.md) | `recover --to` a backup deletes the only copy of a commit that an earlier recovery left out | fixed |
