@@ -44,7 +44,8 @@ def offsite(tmp_path):
         (through_services(ONE).replace("region", f"endpoint_url = {OTHER}\nregion"), {}, ONE),
         (through_services(ONE), {"AWS_ENDPOINT_URL": OTHER}, OTHER),
         (through_services(ONE, 'profile "a b"'), {"AWS_PROFILE": "a b"}, ONE),
-        (through_services(ONE, "profile a"), {"AWS_DEFAULT_PROFILE": "a", "AWS_PROFILE": "b"}, ONE),
+        (through_services(ONE, "profile a"), {"AWS_DEFAULT_PROFILE": "a"}, ONE),
+        (through_services(ONE, "profile a"), {"AWS_DEFAULT_PROFILE": "a", "AWS_PROFILE": "a"}, ONE),
         (f"[default]\nendpoint_url = {ONE}\n", {"AWS_USE_FIPS_ENDPOINT": "false"}, ONE),
         (f"[default]\nendpoint_url = {ONE}\nignore_configured_endpoint_urls = true\n", {}, ""),
         ("", {"AWS_ENDPOINT_URL": ONE, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "True"}, ""),
@@ -54,6 +55,16 @@ def offsite(tmp_path):
 def test_a_server_is_named_by_its_address(config, variables, name, tmp_path):
     (tmp_path / "config").write_text(config)
     assert server_name({"HOME": str(tmp_path), "AWS_CONFIG_FILE": str(tmp_path / "config"), **variables}) == name
+
+
+def test_two_variables_that_name_different_profiles_are_refused(store, url, tmp_path, monkeypatch):
+    bucketlog.init(url, tmp_path)
+    (tmp_path / "config").write_text("[profile live]\n[profile staging]\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_DEFAULT_PROFILE", "live")
+    monkeypatch.setenv("AWS_PROFILE", "staging")
+    with pytest.raises(bucketlog.InvalidInput, match="Unset one"), bucketlog.open(tmp_path) as db:
+        db.put("k", 1)
 
 
 def test_an_endpoint_that_is_named_is_never_ignored():

@@ -292,6 +292,15 @@ async def test_a_programs_keys_are_used_though_this_machines_clock_has_passed_th
     assert await keyless()[1]() == "PRINTED"
 
 
+@pytest.mark.parametrize("expiry", ["2099-01-07T14:46:00UTC", "Wed, 07 Jan 2099 14:46:00 GMT"])
+@run_either_way
+async def test_a_programs_expiry_may_be_written_as_the_aws_tools_allow(keyless, aws, other_setting, expiry):
+    keys = {"Version": 1, "AccessKeyId": "PRINTED", "SecretAccessKey": "s", "Expiration": expiry}
+    (aws / "keys").write_text(json.dumps(keys))
+    (aws / "config").write_text(f"[default]\ncredential_process=cat '{aws}/keys'\n{other_setting}\n")
+    assert await keyless()[1]() == "PRINTED"
+
+
 @run_either_way
 async def test_a_hung_source_times_requests_out_and_ends_on_close(keyless, aws, other_setting):
     helper = aws / "helper.py"

@@ -186,3 +186,16 @@ async def test_a_wait_for_a_commit_that_a_recovery_left_out_fails(is_waiting):
             await waiting
         later = (await c.db.put("k", "again")).commit
         assert [(await c.db.sync(to=kept)).commit for kept in (lost - 1, recovered, later)] == [later] * 3
+
+
+@virtual
+async def test_a_feed_through_a_commit_that_a_recovery_left_out_fails():
+    with World() as world:
+        a, b = await with_old_value(world), await world.start("b", follow=False)
+        lost = (await a.db.put("k", "new")).commit
+        await lose_spares(world)
+        world.bucket.delete("head")
+        recovered = (await recover(b)).commit
+        with pytest.raises(HistoryGone, match="never arrive"):
+            [event async for event in b.db.watch(after=lost - 1, through=lost)]
+        assert [event.commit async for event in b.db.watch(after=lost - 1, through=recovered)] == [recovered]

@@ -221,3 +221,40 @@ def test_a_second_file_with_its_columns_in_another_order_is_refused(header, tuni
 
 def test_a_key_may_be_the_name_of_a_column(tuning):
     assert imported(b"id,note\nnote,text\n", tuning, key="id") == {"note": {"id": "note", "note": "text"}}
+
+
+@pytest.mark.parametrize(
+    "first, second",
+    [
+        (b",id,first,last\n0,1,Ann,Lee\n", b",id,last,first\n0,2,Kim,Bo\n"),
+        (b"id,first,last,\n1,Ann,Lee,\n", b"id,last,first,\n2,Kim,Bo,\n"),
+        (b"id,first,last\n1,Ann,Lee\n", b"ID,Last,First\n2,Kim,Bo\n"),
+    ],
+)
+def test_a_second_header_is_known_by_its_own_cells_in_any_case(first, second, tuning):
+    with pytest.raises(InvalidInput, match=r"Line 3: .* another order"):
+        imported(first + second, tuning, key="id")
+
+
+@pytest.mark.parametrize(
+    "text, options",
+    [
+        ("\ufeffJFK,1\n\ufeffLHR,2\n", {"key": "column_1", "header": False}),
+        ("\ufeffid,n\nJFK,1\n\ufeffid,n\nLHR,2\n", {"key": "id"}),
+        ("sep=;\n\ufeffn;id\n1;JFK\n", {"key": "id"}),
+    ],
+)
+def test_a_later_byte_order_mark_becomes_part_of_no_key_or_name(text, options, tuning):
+    with pytest.raises(InvalidInput, match="byte-order mark"):
+        imported(text.encode(), tuning, **options)
+
+
+@pytest.mark.parametrize("text", ['id,title\n1,12" single\n2,"Heroes"\n', 'id,title,size (")\n2,"Heroes",12\n'])
+@pytest.mark.parametrize("delimiter", ",|\t")
+def test_a_stray_quote_puts_the_quotes_of_other_cells_in_doubt(text, delimiter, tuning):
+    data = text.replace(",", delimiter).encode()
+    if delimiter != "\t" or "size" in text:
+        with pytest.raises(InvalidInput, match="--quoting none"):
+            imported(data, tuning, key="id")
+    assert imported(data, tuning, key="id", quoting="none")["2"]["title"] == '"Heroes"'
+    assert imported(data, tuning, key="id", quoting="double")["2"]["title"] == "Heroes"

@@ -11,7 +11,6 @@ import subprocess
 import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -278,12 +277,14 @@ class Resolver:
 
     async def _ask_program(self, command: str) -> _Found:
         """Nothing that it prints is quoted, since that may hold a secret."""
+        from dateutil.parser import parse  # as botocore does; few need it, and it is slow to import
+
         try:
             output = await self._output_of(shlex.split(command), self._environ, subprocess.DEVNULL)
             keys = msgspec.json.decode(output, type=_ProgramKeys)
-            expires = datetime.fromisoformat(keys.expiration).timestamp() if keys.expiration else math.inf
+            expires = parse(keys.expiration).timestamp() if keys.expiration else math.inf
             return _Found(Credentials(keys.access_key_id, keys.secret_access_key, keys.session_token or "", expires))
-        except (OSError, subprocess.SubprocessError, ValueError) as error:
+        except (OSError, subprocess.SubprocessError, ValueError, OverflowError) as error:
             problem = "no AWS credentials: the custom-process provider failed; `aws sts get-caller-identity` shows why"
             return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError), source=_PROGRAM)
 

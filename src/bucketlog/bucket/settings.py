@@ -217,7 +217,10 @@ def parse_endpoint(url: str, source: str) -> Endpoint:
 
 
 def _profile_name(environ: Mapping[str, str]) -> str:
-    return environ.get("AWS_DEFAULT_PROFILE") or environ.get("AWS_PROFILE") or "default"
+    older, newer = environ.get("AWS_DEFAULT_PROFILE"), environ.get("AWS_PROFILE")
+    if older and newer and older != newer:  # the AWS CLI would take the second, and botocore the first
+        raise InvalidInput(f"AWS_DEFAULT_PROFILE is {older!r}, but AWS_PROFILE is {newer!r}. Unset one.")
+    return older or newer or "default"
 
 
 def _section(environ: Mapping[str, str], *titles: list[str]) -> dict[str, str]:

@@ -120,6 +120,8 @@ class Feed(reading.Resumable[Batch]):
             if reading.commit_before(head, frame) > self._commit:
                 raise reading.history_gone(head, self._commit + 1)
             started = reading.lineage_started_by(head, frame.commit)
+            if self._through < frame.commit:
+                divergence.require_kept(int(self._through), head.index.lineages)
         events: list[Event] = []
         if started:
             events.append(LineageChanged(frame.commit, lineage, started.cause, started.went_back_to))

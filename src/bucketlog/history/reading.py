@@ -125,7 +125,7 @@ def require_made(head: Head, commit: int) -> None:
 def history_gone(head: Head, commit: int) -> HistoryGone:
     return HistoryGone(
         f"The bucket no longer keeps the history at commit {commit}. "
-        f"Go on from commit {head.index.snapshots[0].commit} or later, or read the records as they are now."
+        f"Go on after commit {head.index.snapshots[0].commit} or a later one, or read the records as they are now."
     )
 
 

@@ -25,9 +25,13 @@ _SAMPLE_BYTES: Final = 1 << 20
 _IF_TEXT: Final = "If quotes in this file are just text, pass --quoting none"
 _DELIMITERS: Final = ",;\t|"
 _BOM: Final = "\ufeff"
+_LATE_MARK: Final = (
+    "This row starts with a byte-order mark, like a second file, whose columns may be in another order. "
+    "Import each file apart, or remove the mark"
+)
 _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
-_CELL_WITH_QUOTE: Final = re.compile(rb'(?:^|\t)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"\t\n]++("))', re.MULTILINE)
+_CELL_WITH_QUOTE: Final = rb'(?m)(?:^(?:\xef\xbb\xbf)?|%b)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"%b\n]++("))'
 _ESCAPING_CELL: Final = re.compile(rb'(?:^|\t)"[^"\t\n]++""', re.MULTILINE)  # as only a writer that quotes makes one
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
@@ -71,6 +75,8 @@ def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]
                         f"like a row of its own. {_IF_TEXT}; if they are one cell, --quoting double",
                     )
             if any(map(str.strip, cells)):
+                if cells[0][:1] == _BOM:
+                    raise BadLine(line, _LATE_MARK)
                 yield line, next_line, cells
             line = next_line
     except UnicodeDecodeError:
@@ -117,9 +123,15 @@ def _seem_swallowed(lines: list[bytes], cells: list[str], dialect: Dialect) -> b
     )
 
 
-def _stray_quote_at(data: bytes) -> int | None:
-    """The place of the first quote in a cell of TSV that does not start with one."""
-    return next((cell.start(1) for cell in _CELL_WITH_QUOTE.finditer(data) if cell[1]), None)
+def _stray_quote_at(data: bytes, dialect: Dialect) -> int | None:
+    """The place of the first quote in a cell that does not start with one."""
+    delimiter = re.escape(dialect.delimiter.encode())
+    cells = re.finditer(_CELL_WITH_QUOTE % (delimiter, delimiter), data)
+    return next((cell.start(1) for cell in cells if cell[1]), None)
+
+
+def _has_quoted_cell(data: bytes, dialect: Dialect) -> bool:
+    return data.startswith(b'"') or b'\n"' in data or dialect.delimiter.encode() + b'"' in data
 
 
 def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
@@ -136,7 +148,7 @@ def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect,
     """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
     held = _first(chunks)
     sample = Chunk(1, b"".join(chunk.data for chunk in held))
-    is_stray = _stray_quote_at(sample.data) is not None
+    is_stray = _stray_quote_at(sample.data, dialect) is not None
     try:
         _check_quotes(sample, dialect)
     except BadLine as error:
@@ -147,15 +159,16 @@ def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect,
     return dialect, chain(held, chunks)
 
 
-def _quoted_one_way(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
-    """A spreadsheet would have quoted a cell that holds a quote, so a late one puts the others' quotes in doubt."""
+def _quoted_one_way(header: Chunk, chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
+    """A spreadsheet would have quoted a cell that holds a quote, so such a one puts the others' quotes in doubt."""
     has_quoted_cell, stray_line = False, 0
-    for chunk in chunks:
-        yield chunk  # in which parsing may find an earlier fault
+    for chunk in chain([header], chunks):
+        if chunk is not header:
+            yield chunk  # in which parsing may find an earlier fault
         if b'"' in (data := chunk.data):
-            has_quoted_cell |= data.startswith(b'"') or b'\t"' in data or b'\n"' in data
-            if not stray_line and (stray_at := _stray_quote_at(data)) and _are_rows(io.BytesIO(data), dialect):
-                stray_line = chunk.first_line + data.count(b"\n", 0, stray_at)
+            has_quoted_cell |= _has_quoted_cell(data, dialect)
+            if not stray_line and _are_rows(io.BytesIO(data), dialect) and (at := _stray_quote_at(data, dialect)):
+                stray_line = chunk.first_line + data.count(b"\n", 0, at)
             if has_quoted_cell and stray_line:
                 raise BadQuotes(stray_line, f"A quote stands inside a cell. {_IF_TEXT}; if not, --quoting double")
 
@@ -243,6 +256,7 @@ class CsvRows(Struct, frozen=True, tag=True):
     key: str
     prefix: str
     types: dict[str, str]
+    folded_header: list[str] = []  # its own cells, without case
     spare_cells: int = 0  # empty ones past the header's, with which every row ends
 
     @property
@@ -252,13 +266,13 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def parse(self, chunk: Chunk) -> Iterator[Pairs]:
         keys, values = [], []
-        header_cells = {cell for name in self.columns for cell in (name, _BOM + name, f'{_BOM}"{name}"')}
+        header_cells = set(self.folded_header)
         for line, _, cells in _rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
-                if key in header_cells:
+                if key.strip().casefold() in header_cells:
                     self._require_no_new_order(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
@@ -272,8 +286,8 @@ class CsvRows(Struct, frozen=True, tag=True):
         yield keys, values
 
     def _require_no_new_order(self, cells: list[str]) -> None:
-        names = [cell.strip(f'{_BOM}" ') for cell in cells[: len(self.columns)]]
-        if names != self.columns and sorted(names) == sorted(self.columns):
+        names = [cell.strip().casefold() for cell in cells[: len(self.columns)]]
+        if names != self.folded_header and sorted(names) == sorted(self.folded_header):
             raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
 
     def _by_name(self, cells: list[str]) -> dict[str, Any]:
@@ -327,14 +341,14 @@ def read_header(
         layout = _layout(header, key, options)
         header_text, rest = _split(start, header.next_line)
         dialect, body = layout.dialect, chain([rest], chunks)
-        may_be_unquoted = dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data
-        if may_be_unquoted:
+        if dialect.delimiter == "\t" and dialect.quoting is None and b'"' not in header_text.data:
             dialect, settled = _settle_quoting(body, dialect)
             layout, body = replace(layout, dialect=dialect), chain(settled)
         held = _first(body)
         layout, body = _with_style_of(Chunk(1, b"".join(chunk.data for chunk in held)), layout), chain(held, body)
         rows = _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
-        return layout, _quoted_one_way(rows, dialect) if may_be_unquoted and dialect.quoting is None else rows
+        may_be_unquoted = not (dialect.quoting or dialect.is_spaced or _has_quoted_cell(header_text.data, dialect))
+        return layout, _quoted_one_way(header_text, rows, dialect) if may_be_unquoted else rows
     if start.data:
         find_header(start)
     if not options.has_header:
@@ -401,7 +415,8 @@ def _layout(header: _Header, key: str, options: Options) -> CsvRows:
     types = {header.column(name): type for name, type in options.types.items()}
     types = {column: type for column, type in types.items() if type != "text"}
     unnamed = [column for column, cell in zip(columns, header.cells, strict=True) if not cell]
-    return CsvRows(header.dialect, columns, unnamed, key, options.prefix, types)
+    folded = [cell.casefold() for cell in header.cells]
+    return CsvRows(header.dialect, columns, unnamed, key, options.prefix, types, folded)
 
 
 def _shortened(chunks: Iterator[Chunk], most_lines: int) -> Iterator[Chunk]:

@@ -1,0 +1,14 @@
+# reader-02: joined CSV files with an unnamed column import with their columns swapped
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: Two files from pandas, with `,id,name,email` and `,id,email,name`, were joined and imported with exit 0. So were
+headers that differed in case.
+
+Cause: The fix to lead-10 compared a row with the made-up names, such as `column_1`, and with case.
+
+Fix: It compares the header's own cells, without case.
+
+Test: `test_a_second_header_is_known_by_its_own_cells_in_any_case`.

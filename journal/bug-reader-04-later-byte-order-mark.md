@@ -1,0 +1,17 @@
+# reader-04: a second file's byte-order mark becomes part of a key
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: Two of Excel's files with no header were joined and imported. The second's first key began with an invisible mark,
+so `get` did not find it.
+
+Cause: Only a mark at the start of the stream is removed.
+
+Fix: A CSV row that starts with one is refused, as a line of JSON is. Removing it could change a quoted cell.
+
+Cost: Joined files with marks must be imported apart. A file with a mark that is read as cp1252 still has it in its
+first name, like the rest of its misread text.
+
+Test: `test_a_later_byte_order_mark_becomes_part_of_no_key_or_name`.
