@@ -277,7 +277,7 @@ class Resolver:
 
     async def _ask_program(self, command: str) -> _Found:
         """Nothing that it prints is quoted, since that may hold a secret."""
-        from dateutil.parser import parse  # as botocore does; few need it, and it is slow to import
+        from dateutil.parser import parse  # type: ignore[import-untyped]  # botocore reads dates with it too
 
         try:
             output = await self._output_of(shlex.split(command), self._environ, subprocess.DEVNULL)
