@@ -524,3 +524,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [owed-06](bug-owed-06-no-stand-in-under-outer-proc.md) | in a PID namespace that sees the outer /proc, a runner has no stand-in | fixed |
 | [wraps-05](bug-wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | partly fixed |
 | [vault-04](bug-vault-04-recover-to-deletes-a-backups-commit.md) | `recover --to` a backup deletes the only copy of a commit that an earlier recovery left out | fixed |
+| [reader-02](bug-reader-02-joined-pandas-files.md) | joined CSV files with an unnamed column import with their columns swapped | fixed |
+| [reader-03](bug-reader-03-two-profile-variables.md) | `AWS_PROFILE` loses to `AWS_DEFAULT_PROFILE` | fixed |
+| [reader-04](bug-reader-04-later-byte-order-mark.md) | a second file's byte-order mark becomes part of a key | fixed |
+| [reader-05](bug-reader-05-results-as-dicts.md) | the manual's way to make a dict of a result fails for a long number | fixed |
+| [reader-07](bug-reader-07-feed-through-a-lost-commit.md) | a feed through a commit that a recovery left out ends as if complete | fixed |
+| [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
+| [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
