@@ -239,3 +239,23 @@ async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
         report = await recover_to(b, BACKUP)
         assert report.replaced_head in world.bucket.place(BACKUP).keys("lineages/")
         assert "gc --keep-history 0" in report.finding
+
+
+@pytest.mark.parametrize("is_like_minio", [False, True])
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+@virtual
+async def test_checkouts_that_followed_a_recovery_follow_a_second_with_no_write_between(is_like_minio, is_reply_lost):
+    with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_like_minio = is_like_minio
+        a, b = await idle(world, "a", "b")
+        await a.db.put("first", 1)
+        await b.db.sync()
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        if is_reply_lost:
+            world.bucket.inject("lost_reply", "PUT", "head", count=1)
+        first = await recover_to(a, None)
+        await a.db.sync()
+        world.bucket.delete("head")
+        assert (await recover_to(b, None)).from_commit == first.commit
+        assert (await a.db.get("first")).value == 1

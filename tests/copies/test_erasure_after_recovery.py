@@ -400,3 +400,15 @@ async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_
             assert ("gc --keep-history 0" in (await recover_to(a, HOME)).finding) != is_erased
         assert not holding(world.bucket) if is_erased else left <= set(world.bucket.keys("lineages/"))
         await (await start_at(world, "c", HOME)).db.verify(bucket=True)
+
+
+@virtual
+async def test_an_erasure_reaches_a_recovery_that_was_rolled_back_before_any_write():
+    with World() as world:
+        a, b = await rolled_back(world)
+        before = world.bucket.read("head")
+        await recover_to(a, None)
+        world.bucket.write("head", before)
+        await asyncio.sleep(610)
+        await b.run(erase(b.db))
+        assert not holding(world.bucket)

@@ -16,7 +16,7 @@ SPARED_S = 600.0  # the recovery of an older release would land all the same
 
 
 async def unfinished_recoveries(client: BucketClient, head: Head) -> tuple[list[Listed], bool]:
-    """Their objects, and whether some are spared for now. One that has rounds did land, and may hold saved writes."""
+    """Their objects, and whether some are spared for now. One that has later rounds may hold saved writes."""
     by_lineage, known = defaultdict(list), {lineage.id.hex(): lineage.cause for lineage in head.index.lineages}
     # The rival of a recovery that did land is named just above it.
     above = head.position.round + (1 if "recover" in known.values() else RECOVERY_GAP // 2)
@@ -26,7 +26,13 @@ async def unfinished_recoveries(client: BucketClient, head: Head) -> tuple[list[
     found = [
         entries
         for entries in by_lineage.values()
-        if all(names.named_from(entry.key, above) and "/segments/" not in entry.key for entry in entries)
+        if all(names.named_from(entry.key, above) for entry in entries) and not _has_later_rounds(entries)
     ]
     old = [entries for entries in found if client.time() - max(entry.modified for entry in entries) > SPARED_S]
     return [entry for entries in old for entry in entries], len(old) < len(found)
+
+
+def _has_later_rounds(entries: list[Listed]) -> bool:
+    """Than the recovery's own, which comes just after its snapshot and holds no write."""
+    began = min((names.round_of(entry.key) or 0 for entry in entries if "/snapshots/" in entry.key), default=0)
+    return any("/segments/" in entry.key and names.round_of(entry.key) != began + 1 for entry in entries)

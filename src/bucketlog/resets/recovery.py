@@ -52,7 +52,15 @@ from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.stand_in import stand_in_for
-from bucketlog.resets.standing import Standing, examine, is_same_address, occupied, replace_head, was_put_back
+from bucketlog.resets.standing import (
+    Standing,
+    examine,
+    is_same_address,
+    occupied,
+    replace_head,
+    spare_opening,
+    was_put_back,
+)
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends, remembered_home
 from bucketlog.snapshots.folding import parts_of
@@ -262,8 +270,10 @@ class _Recovery:
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
                     await self._predecessors.close(earlier, held, start.round, self._before_replacing)
                 write.note_sent(frame.round)
-                report = await self._swap(found, kept, new_head, id)
+                report, landed = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
+            if landed.frames and landed.frames[0].follows(start):  # or writers have sealed it
+                await spare_opening(client, start, landed.frames[0])
             await mark_ends(client, held, found, stop_notice(start.round, "began a recovery, and `head` went back"))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
@@ -290,7 +300,10 @@ class _Recovery:
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
             raise
 
-    async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
+    async def _swap(
+        self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes
+    ) -> tuple[Recovery, Head]:
+        """With a `head` of the new lineage. Its tries may differ, so only that says which one landed."""
         client, first = self._client, found
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
         is_hurried = False  # writers would replace `head` again during any other request
@@ -300,14 +313,14 @@ class _Recovery:
                 if is_hurried:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
-                return report
+                return report, head
             if found.head and self._left_out.commit is not None and retry.failures % _RACES_BEFORE_A_TURN:
                 await _ask_for_a_turn(client, found.head.position)
             await retry.pause(longest_s=_LONGEST_PAUSE_S)
             try:
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
-                    return report
+                    return report, found.head
                 if found.head and first.head and found.head.index.collected != first.head.index.collected:
                     await self._require_unhealthy(found.head)
                     raise Conflict("A collection may have deleted this recovery's snapshot. Run it again.")
