@@ -531,3 +531,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-07](bug-reader-07-feed-through-a-lost-commit.md) | a feed through a commit that a recovery left out ends as if complete | fixed |
 | [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
 | [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
+| [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | fixed |
