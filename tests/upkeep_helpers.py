@@ -1,7 +1,7 @@
 """Small stores in which every upkeep threshold is soon reached."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -127,3 +127,15 @@ class Scribbler:
 
 
 until = partial(until_async, limit_s=2000, every_s=0.25)
+
+
+@contextmanager
+def cut_off_after_a_swap(world, skip=0):
+    """It lands, but neither its reply nor any other comes until the block ends."""
+    loss = world.bucket.inject("lost_reply", "PUT", "head", count=1, skip=skip)
+    world.bucket.on_write = lambda key, _: key == "head" and loss.fired and world.bucket.inject("outage")
+    try:
+        yield
+    finally:
+        world.bucket.on_write = None
+        world.bucket.heal()

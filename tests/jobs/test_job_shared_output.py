@@ -5,6 +5,7 @@ import json
 
 import pytest
 from job_world import start_runner
+from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import Corrupt, InvalidInput, Unavailable, Unfinished
 from bucketlog.bucket.checksums import with_checksum
@@ -100,6 +101,15 @@ async def test_a_deletion_that_fails_at_the_output_is_finished_by_another(world)
         await db.jobs.delete("a")
     world.bucket.heal()
     assert world.bucket.keys("output/") and await db.jobs.show("a") is None
+    assert await db.jobs.delete("a") is False
+    assert world.bucket.keys("output/") == []
+
+
+@virtual
+async def test_a_commit_in_doubt_is_not_taken_for_the_whole_deletion(world):
+    db, _ = await shared(world, 1000)
+    with cut_off_after_a_swap(world), pytest.raises(Unfinished, match="Delete it again"):
+        await db.jobs.delete("a")
     assert await db.jobs.delete("a") is False
     assert world.bucket.keys("output/") == []
 

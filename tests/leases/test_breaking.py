@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep, take, wait_for
+from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import LeaseHeld, LeaseLost, Unfinished
 from bucketlog.leases.holdings import Holdings
@@ -87,3 +88,16 @@ async def test_a_break_that_cannot_reach_the_heartbeat_says_so_and_finishes_when
             await take(admin)
         await asyncio.sleep(TTL)
         assert (await take(admin)).generation == commit + 1
+
+
+@virtual
+async def test_a_commit_in_doubt_is_not_taken_for_the_whole_break(monkeypatch):
+    with World() as world:
+        holder, admin = await world.start("holder"), await world.start("admin", timeout=3)
+        monkeypatch.setattr(Holdings, "_look_at_log", lambda *_: 0.0)  # as with a blocked loop
+        await take(holder)
+        await asyncio.sleep(5)
+        with cut_off_after_a_swap(world), pytest.raises(Unfinished, match="Break it again"):
+            await admin.run(admin.db.break_lease("x"))
+        assert await admin.run(admin.db.break_lease("x"))
+        await wait_for(admin)

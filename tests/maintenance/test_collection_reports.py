@@ -2,11 +2,12 @@
 
 import asyncio
 from contextlib import suppress
+from itertools import count
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of
+from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of
 
-from bucketlog import Error, LeaseLost, Unavailable
+from bucketlog import Error, LeaseLost, Unavailable, Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -123,3 +124,21 @@ async def test_the_log_begins_after_an_import_that_was_dropped():
         await a.db.put("after", 1)
         assert [entry.commit for entry in await a.db.log(oldest_first=True)] == [4, 5]  # the first is gc's
         assert [entry.commit for entry in await a.db.log()] == [5, 4]
+
+
+@pytest.mark.parametrize("keep_s", [0, 365 * 86400])
+@virtual
+async def test_no_unknown_step_is_taken_for_the_whole_collection(keep_s):
+    for step in count():
+        with World(tuning=ON_REQUEST) as world:
+            a = await with_history_to_drop(world)
+            try:
+                with cut_off_after_a_swap(world, skip=step):
+                    await a.db.gc(keep_history=keep_s, remember=True)
+                break
+            except Unfinished as error:
+                assert "may or may not be saved" in str(error)
+            assert (await a.db.gc(keep_history=keep_s, remember=True)).oldest_commit == (0 if keep_s else 30)
+            assert head_of(world).index.history_s == keep_s
+            await a.db.close()
+    assert step >= 3

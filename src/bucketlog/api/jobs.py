@@ -12,7 +12,7 @@ from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView, naming_writes
-from bucketlog.errors import Error, InvalidInput, Unfinished
+from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import require_limit
 from bucketlog.protocol.proposals import Request
@@ -173,7 +173,13 @@ class AsyncJobLedger:
             return await checkout.read(plan, 0) is not None
         await self._wait_while_stopping(id)
         with naming_writes():
-            saved = await checkout.update(plan, ambient_fences(checkout))
+            try:
+                saved = await checkout.update(plan, ambient_fences(checkout))
+            except OutcomeUnknown as error:  # whose id would say nothing of the output
+                raise Unfinished(
+                    f"The ledger may or may not hold the job {id!r} now, and its output remains"
+                    f"{checkout.client.reason()}. Delete it again to finish."
+                ) from error
             try:
                 await output.erase(checkout, id)  # even of an absent job, in case an earlier call got no further
             except Error as error:

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from bucketlog.bucket.client import Action, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
-from bucketlog.checkout import Checkout, Fence, LocalView
-from bucketlog.errors import Unfinished
+from bucketlog.checkout import Checkout, Fence, LocalView, naming_writes
+from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
 from bucketlog.leases.expiry import Observations
 from bucketlog.leases.grants import Grant
@@ -35,9 +35,16 @@ async def break_lease(
             return None
         return grants.breaking(grant, checkout.env.author(), message or f"Break {grants.describe(name)}")
 
-    await checkout.update(plan, fences, None)
-    if broken := await checkout.read(current, None):
-        await _refuse_renewals(checkout, broken)
+    with naming_writes():
+        try:
+            await checkout.update(plan, fences, None)
+        except OutcomeUnknown as error:  # whose id would say nothing of the heartbeat
+            raise Unfinished(
+                f"The break of {grants.describe(name)} may or may not be saved, and its holder may still be renewing "
+                f"it{checkout.client.reason()}. Break it again to finish."
+            ) from error
+        if broken := await checkout.read(current, None):
+            await _refuse_renewals(checkout, broken)
     return broken
 
 

@@ -53,7 +53,7 @@ async def collect(
     is_asked_for: bool = False,
     fences: Sequence[Fence] = (),
 ) -> Collection:
-    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be.
+    """Raises `Unfinished` if it fails once it has changed how much history there is, or will be, or may have.
 
     One that someone asked for leaves a commit in their name if it drops history. If they asked to keep none, it is
     an erasure, which leaves nothing for next time.
@@ -69,8 +69,8 @@ async def collect(
     if dry_run:
         plan = await planned_from(before).rehearse()
         return replace(plan, oldest_commit=before.position.commit) if needs_snapshot else plan
-    try:
-        with naming_writes():
+    with naming_writes():
+        try:
             if needs_snapshot:
                 await take_snapshot(checkout, fences=fences)
                 before = await checkout.head()
@@ -79,13 +79,15 @@ async def collect(
             if is_erasure:
                 await _require_no_outdated(checkout, known)
             return collection
-    except Error as error:
-        if not done or isinstance(error, OutcomeUnknown | Unfinished):
-            raise
-        cause = checkout.client.reason() if isinstance(error, Unavailable) else f" ({type(error).__name__})"
-        raise Unfinished(
-            f"The collection {', '.join(done)}, and then failed{cause}. Run it again to finish."
-        ) from error
+        except Error as error:
+            is_in_doubt = isinstance(error, OutcomeUnknown)  # whose id would settle only one step
+            if not (done or is_in_doubt) or isinstance(error, Unfinished):
+                raise
+            failure = (is_in_doubt and error.__cause__) or error
+            cause = checkout.client.reason() if isinstance(failure, Unavailable) else f" ({type(failure).__name__})"
+            before_it = f"{', '.join(done)}, and then " if done else ""
+            ending = "stopped at a step that may or may not be saved" if is_in_doubt else "failed"
+            raise Unfinished(f"The collection {before_it}{ending}{cause}. Run it again to finish.") from error
 
 
 async def _require_no_outdated(checkout: Checkout, known: Sequence[SnapshotRef]) -> None:
