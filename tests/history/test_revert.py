@@ -278,3 +278,29 @@ async def test_an_unknown_step_is_not_taken_for_the_whole_revert(monkeypatch, ke
         world.bucket.heal()
         await db.revert(mistake, skip_changed=True)
         assert await values(db) == {}
+
+
+@pytest.mark.parametrize("moment", ["between steps", "as a step is sent"])
+@virtual
+async def test_a_rewind_stops_the_steps(monkeypatch, moment):
+    monkeypatch.setattr(differences, "MAX_COMMIT_RECORDS", 30)
+    with World(tuning=ON_REQUEST) as world:
+        a, b = (await world.start("a")).db, (await world.start("b")).db
+        imported = {f"k/{n:03d}": n for n in range(50)}
+        mistake, steps = await bulk_import(a, imported), []
+
+        async def commit_beside_a_rewind(request, fences, large, commit=a._checkout.commit):
+            if len(steps) == 1 and moment == "as a step is sent":
+                steps.append(await b.rewind(mistake))
+            steps.append(decision := await commit(request, fences, large=large))
+            if len(steps) == 1 and moment == "between steps":
+                await b.rewind(mistake)
+            return decision
+
+        with monkeypatch.context() as race:
+            race.setattr(a._checkout, "commit", commit_beside_a_rewind)
+            with pytest.raises(Unfinished, match="rewound"):
+                await a.revert(mistake)
+        assert await values(b) == imported
+        await a.revert(mistake, skip_changed=True)
+        assert await values(b) == {}

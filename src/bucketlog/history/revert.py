@@ -79,7 +79,7 @@ class Revert:
                     f"The revert put back {self._done.restored + self._done.deleted:,} records, and then stopped at a "
                     "commit that may or may not be saved. Finish it with `--skip-changed`."
                 ) from error
-            if not self._saved:
+            if not self._saved or isinstance(error, Unfinished):
                 raise
             cause = f"{error.key!r} was changed" if isinstance(error, Conflict) and error.key else type(error).__name__
             raise Unfinished(
@@ -130,6 +130,7 @@ class Revert:
                 count = max(int(count / 2 / math.sqrt(plan.rivals or 1)), _SMALLEST_PIECE)
                 plan, left_s = await plan_piece(), checkout.env.patience(checkout.timeout_s)
             self._is_in_steps |= count < len(batch.keys)
+            self._require_one_lineage(plan)
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:
@@ -191,6 +192,14 @@ class Revert:
         request = Request(writes, expect, message=self._message, lineage=view.position.lineage)
         absent = frozenset(key for key, version in expect if not version)
         return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals)
+
+    def _require_one_lineage(self, plan: _Plan) -> None:
+        """A rewind may have undone the earlier steps."""
+        if self._saved and plan.request.lineage != self._saved[0].lineage:
+            raise Unfinished(
+                f"The revert put back {self._done.restored + self._done.deleted:,} records, and stopped as the store "
+                "was rewound or recovered. If it is still wanted, repeat it with `--skip-changed`."
+            )
 
     def _require_unchanged(self, changed: list[str]) -> None:
         if changed and not self._skip_changed:
