@@ -4,9 +4,9 @@ import asyncio
 from random import Random
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records
+from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, joined_records, records
 
-from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished, write_ids
 from bucketlog.history import differences, revert
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -270,12 +270,9 @@ async def test_an_unknown_step_is_not_taken_for_the_whole_revert(monkeypatch, ke
     with World(tuning=ON_REQUEST) as world:
         db = (await world.start("a")).db
         mistake = await bulk_import(db, {f"k/{n:03d}": n for n in range(keys)})
-        loss = world.bucket.inject("lost_reply", "PUT", "head", count=1, skip=step - 1)
-        world.bucket.on_write = lambda key, _: key == "head" and loss.fired and world.bucket.inject("outage")
-        with pytest.raises(raised):
+        with cut_off_after_a_swap(world, skip=step - 1), pytest.raises(raised) as stopped:
             await db.revert(mistake)
-        world.bucket.on_write = None
-        world.bucket.heal()
+        assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
         await db.revert(mistake, skip_changed=True)
         assert await values(db) == {}
 

@@ -1,8 +1,9 @@
 """A change to more jobs than one commit can hold."""
 
 import pytest
+from upkeep_helpers import cut_off_after_a_swap
 
-from bucketlog import OutcomeUnknown, Unfinished
+from bucketlog import OutcomeUnknown, Unfinished, write_ids
 from bucketlog.jobs import manage
 from bucketlog_lab.simulation import virtual
 
@@ -13,11 +14,8 @@ async def test_an_unknown_batch_is_not_taken_for_the_whole_change(world, monkeyp
     monkeypatch.setattr(manage, "_BATCH_JOBS", 3)
     db = (await world.start("director")).db
     await db.commit(submit=[{"name": "job", "id": str(n)} for n in range(jobs)])
-    loss = world.bucket.inject("lost_reply", "PUT", "head", count=1, skip=step - 1)
-    world.bucket.on_write = lambda key, _: key == "head" and loss.fired and world.bucket.inject("outage")
-    with pytest.raises(raised):
+    with cut_off_after_a_swap(world, skip=step - 1), pytest.raises(raised) as stopped:
         await db.jobs.cancel_many(name="job")
-    world.bucket.on_write = None
-    world.bucket.heal()
+    assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
     await db.jobs.cancel_many(name="job")
     assert {(await db.jobs.show(str(n))).state for n in range(jobs)} == {"cancelled"}

@@ -12,7 +12,7 @@ from pathlib import Path
 from traceback import walk_tb
 from weakref import WeakSet
 
-from bucketlog.errors import DiskError, Error, OutcomeUnknown
+from bucketlog.errors import DiskError, Error, OutcomeUnknown, Unfinished
 from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.proposals import window_of
@@ -145,7 +145,7 @@ def write_ids(error: BaseException) -> list[str]:
     It takes a `KeyboardInterrupt`, a `CancelledError`, the `TimeoutError` of `asyncio.timeout`, or any other.
     """
     if isinstance(error, Error):
-        return [error.id] if isinstance(error, OutcomeUnknown) else []
+        return [error.id] if isinstance(error, OutcomeUnknown) else list(getattr(error, IDS, ()))
     if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
         loops = passed_through(error)
         left = [it for each in _all_locking() for it in each.callers_writes if it.result.get_loop() in loops]
@@ -174,8 +174,8 @@ def _may_be_saved(write: WriteState) -> bool:
 
 
 def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
-    """Those that are saved or may be, if the error is an interruption."""
-    if isinstance(error, Error):
+    """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
+    if isinstance(error, Error) and not isinstance(error, Unfinished):
         return
     named: list[str] = vars(error).setdefault(IDS, [])
     for write in filter(_may_be_saved, writes):
