@@ -6,7 +6,7 @@ Found by: a tester of the fixes, a model. 0.2.2 has it too.
 
 Showed: The link dropped just after the command's first commit had landed. It exited 8, and `outcome` said "Saved", so nobody
 repeated it. But `gc --keep-history 0` had erased nothing, `--remember` had not changed the setting, and a deleted job's output
-was still in the bucket. A break, which had not yet refused the holder's renewals, was shown only in virtual time.
+was still in the bucket. A hung holder went on renewing a lock that `leases` showed as broken (scribe-08).
 
 Cause: As in steps-01, each let one step's `OutcomeUnknown` out as the call's.
 

@@ -7,8 +7,9 @@ from itertools import pairwise
 
 import pytest
 from job_world import apply_and_start, end_as_old_runner, holds_left, start_runner, until
+from upkeep_helpers import cut_off_after_a_swap
 
-from bucketlog import InvalidInput
+from bucketlog import InvalidInput, write_ids
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs import keys, ledger, limits
 from bucketlog.jobs.definitions import JobDefinition
@@ -191,3 +192,34 @@ def test_a_schedule_can_skip_slots_while_the_last_one_runs(world, starts, overla
 def test_bad_settings_are_refused_by_name(settings):
     with pytest.raises(InvalidInput, match=f"`{next(iter(settings))}`"):
         JobDefinition(command=["true"], **settings)
+
+
+def test_an_apply_that_is_saved_says_so_though_it_cannot_line_up_the_waiting_jobs(world):
+    deploys = Deploys()
+
+    async def scenario():
+        db = (await world.start("user")).db
+        await db.commit(submit=[deploy(n) for n in range(6)])
+        with cut_off_after_a_swap(world, skip=1):
+            assert [change.setting for change in await db.apply(deploys.definition(limit=2))] == ["limit"]
+        await db.work(deploys.definition(), concurrency=6, until_idle=True)
+
+    run(scenario())
+    assert (len(deploys.order), deploys.most["all"]) == (6, 2)
+
+
+def test_an_apply_that_is_interrupted_after_its_commit_names_it_and_runners_keep_to_the_limit(world, monkeypatch):
+    deploys = Deploys()
+
+    async def scenario():
+        db = (await world.start("user")).db
+        submitted = await db.commit(submit=[deploy(n) for n in range(6)])
+        with monkeypatch.context() as stall:
+            stall.setattr(limits, "enforce", lambda *_: asyncio.Event().wait())
+            with pytest.raises(TimeoutError) as interrupted:
+                await asyncio.wait_for(db.apply(deploys.definition(limit=2)), 5)
+        assert [(await db.outcome(id)).commit for id in write_ids(interrupted.value)] == [submitted.commit + 1]
+        await db.work(deploys.definition(), concurrency=6, until_idle=True)
+
+    run(scenario())
+    assert (len(deploys.order), deploys.most["all"]) == (6, 2)

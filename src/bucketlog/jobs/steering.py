@@ -10,7 +10,9 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.bucket.client import logger
+from bucketlog.checkout import Checkout, LocalView, as_errand, naming_writes
+from bucketlog.errors import Error
 from bucketlog.jobs import holds, keys, ledger, limits, routes, submit
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.holds import limit_of
@@ -64,11 +66,24 @@ async def apply(checkout: Checkout, jobs: Definitions, prune: bool, dry_run: boo
         request = ledger.in_one_commit([request for _, request in planned], "apply definitions")
         return None if dry_run else request
 
-    if await checkout.update(plan, ambient_fences(checkout)):
-        for change in changes:
-            if change.setting == "limit" and change.action in ("added", "changed"):
-                await limits.enforce(checkout, change.name)
+    with naming_writes():
+        if await checkout.update(plan, ambient_fences(checkout)):
+            await _hold_back_jobs(checkout, changes)
     return changes
+
+
+async def _hold_back_jobs(checkout: Checkout, changes: list[SettingChange]) -> None:
+    """A runner does it otherwise, and an error here would pass for that of the commit that is saved."""
+    try:
+        with as_errand():
+            for change in changes:
+                if change.setting == "limit" and change.action in ("added", "changed"):
+                    await limits.enforce(checkout, change.name)
+    except Error as error:
+        logger.warning(
+            "The definitions are saved and the limits hold. A runner will line up the waiting jobs (%s).",
+            type(error).__name__,
+        )
 
 
 async def introduce(checkout: Checkout, jobs: Definitions, served: Collection[str]) -> list[str]:
