@@ -14,10 +14,16 @@ Fix: The standard library's function is given new code in place, so a bound meth
 later would not do: `apply_async` hands its function straight to a queue. A method that was mocked at the first lease
 is now wrapped at a later one, where it used to stay unwrapped for good.
 
-Cost: A replacement that sets `__wrapped__` but never calls the original is no longer wrapped.
+A patch that does not set `__wrapped__` hides the original, and may be any callable. It is wrapped on the class, as it may
+never call the original. The original is found by `gc.get_referrers`, and changed in place too.
+
+Cost: A replacement that sets `__wrapped__` but never calls the original is no longer wrapped. Each method with a patch
+that hides it costs one search of the heap at the first lease, 0.08 s for ten million objects, and is wrapped twice.
+Those of ddtrace, OpenTelemetry, Sentry and gevent need no search.
 
 Test: The programs named `*_bound_early` and `submit_*` in `tests/leases/test_wrapped_library.py`.
 
-Still open: A method that a program has patched without `functools.wraps`, and looked up before the first lease. The
-original is then out of sight, and the patch may be any callable, so it can only be replaced on the class. Its test is in
+Still open: Such a hidden method, looked up before the first lease, if `gc.freeze()` has put the original out of that
+search's reach. Python can only unfreeze everything, which would undo the program's choice. Following the patch's own
+references leads through its globals to the whole heap, in Python. Its test is in
 `tests/known_issues/test_open_handed_on_work_bugs.py`.

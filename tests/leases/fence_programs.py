@@ -14,7 +14,7 @@ import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial, wraps
+from functools import partial, partialmethod, wraps
 from os import system
 from pathlib import Path
 from unittest import mock
@@ -268,6 +268,17 @@ def traced_submit_bound_early(db):
     submit = ThreadPoolExecutor.submit
     ThreadPoolExecutor.submit = wraps(submit)(lambda pool, function: submit(pool, function))
     return thread_pools_submit_bound_early(db)
+
+
+def patched_submit_bound_early(db):
+    submit = ThreadPoolExecutor.submit
+    ThreadPoolExecutor.submit = lambda pool, function: submit(pool, function)
+    return thread_pools_submit_bound_early(db)
+
+
+def patched_map_bound_early(db):
+    multiprocessing.pool.Pool.map_async = partialmethod(multiprocessing.pool.Pool.map_async, chunksize=1)
+    return map_bound_early(db)
 
 
 def submit_was_faked(db):

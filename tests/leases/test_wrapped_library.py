@@ -106,6 +106,8 @@ def saves(url, tmp_path, monkeypatch):
         "thread_of_an_inner_block_of_a_loss",
         "loss_whose_release_is_not_confirmed",
         "traced_submit_bound_early",
+        "patched_submit_bound_early",
+        "patched_map_bound_early",
     ],
 )
 def test_the_work_of_a_lost_lease_is_refused(saves, program):

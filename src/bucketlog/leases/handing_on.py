@@ -4,6 +4,7 @@ Python carries no context across those, and offers no hook, so this wraps the st
 That happens when the process first takes a lease. The wrappers pass on nothing but leases.
 """
 
+import gc
 import inspect
 import os
 import sys
@@ -72,11 +73,20 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
         if not isinstance(owner, type) or is_mock(method := getattr(owner, name)):
             return
         inner = inspect.unwrap(method, stop=_is_wrapped_in_place)  # under any tracers
-        if (code := _code_of(inner)) and code.co_qualname == f"{owner.__name__}.{name}" and not code.co_freevars:
+        if _is_original(owner, name, inner):
             _wrap_in_place(inner, wrapper)
-        elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps
+        elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps, or a replacement
             setattr(owner, name, wrapped(method, wrapper))
+            # That misses a tracer that was looked up earlier. What it calls has the module's globals.
+            for hidden in gc.get_referrers(vars(sys.modules[owner.__module__])):
+                if _is_original(owner, name, hidden):
+                    _wrap_in_place(hidden, wrapper)
         _wrapped.add((owner, name))
+
+
+def _is_original(owner: type, name: str, function: object) -> bool:
+    code = _code_of(function)
+    return code is not None and code.co_qualname == f"{owner.__name__}.{name}" and not code.co_freevars
 
 
 def _code_of(function: object) -> CodeType | None:
