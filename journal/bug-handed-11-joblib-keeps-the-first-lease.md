@@ -11,4 +11,4 @@ of the wrapped ones, so later work brings no lease.
 
 Fix: None was tried, for lack of time. Letting the workers go is unsafe until their work carries its own leases.
 
-Test: `tests/known_issues/test_open_handed_on_work_bugs.py`. It is skipped unless joblib is installed.
+Test: `tests/known_issues/test_open_handed_on_work_bugs.py`.

@@ -66,3 +66,4 @@ The last testers left these, all untried:
 - Seen by hand, once each: a quoted carriage return in a table's first line turns those in all its cells into line feeds;
   the blocking `transact` raises `RuntimeError` for an async function while a loop runs; `AWS_SECURITY_TOKEN` is ignored.
 - A revert that c3467f6 made may not count as undoing its commit. A relative `AWS_CONFIG_FILE` may be lost at a `chdir`.
+- From the code: after a conflict, `snapshot --full` makes an empty round, whose `OutcomeUnknown` would settle as saved.

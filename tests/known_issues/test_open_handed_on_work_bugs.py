@@ -27,7 +27,7 @@ def test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced(cli):
 
 # Each program tries to put `k`, and prints how that ended.
 PROGRAM = """
-import asyncio, contextlib, multiprocessing.pool, os, subprocess, sys, threading, bucketlog, bucketlog.aio
+import asyncio, contextlib, gc, multiprocessing.pool, os, subprocess, sys, threading, bucketlog, bucketlog.aio
 
 def put(_=None):
     try:
@@ -85,6 +85,7 @@ plain_map = multiprocessing.pool.Pool.map
 multiprocessing.pool.Pool.map = lambda *args: plain_map(*args)
 with multiprocessing.get_context("spawn").Pool(1) as pool:
     run = pool.map
+    gc.freeze()
     with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
         db.break_lease("x")
         run(put, [1])
@@ -131,7 +132,7 @@ def test_a_thread_that_a_blocks_program_starts_unfenced_can_write(outcome):
 
 
 @open_bug("handed-06")
-def test_a_patched_method_that_was_looked_up_before_the_first_lease_fences_its_work(outcome):
+def test_a_patched_method_that_was_looked_up_before_gc_freeze_and_the_first_lease_fences_its_work(outcome):
     outcome(BOUND_EARLY, right="refused", wrong="saved")
 
 
@@ -142,5 +143,4 @@ def test_a_faked_os_system_gets_the_command_as_given(outcome):
 
 @open_bug("handed-11")
 def test_joblibs_workers_can_write_after_an_earlier_block_has_raised(outcome):
-    pytest.importorskip("joblib")
     outcome(REUSED_WORKERS, right="saved", wrong="refused")
