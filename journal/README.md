@@ -532,3 +532,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
 | [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
 | [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | fixed |
+| [reader-06](bug-reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | open |
+| [scribe-01](bug-scribe-01-gc-step-taken-for-all.md) | `gc`, `job delete` and `leases --break` pass one step off as the whole call | fixed |
+| [scribe-03](bug-scribe-03-revert-goes-through-a-rewind.md) | a revert of several commits goes on through a rewind | fixed |
+| [scribe-06](bug-scribe-06-write-ids-empty-for-unfinished.md) | `write_ids` is empty for an `Unfinished` | fixed |
+| [scribe-07](bug-scribe-07-apply-exits-7-after-saving.md) | `apply` exits 7 after its commit is saved | fixed |
+| [scribe-08](bug-scribe-08-break-saved-but-lock-kept.md) | a break settles as saved, but the hung holder keeps the lock | fixed |
