@@ -2,7 +2,7 @@
 
 import pytest
 from lease_stage import take
-from places import FAR, HOME, contents, start_at
+from places import FAR, HOME, NEW, contents, recover_to, start_at
 from upkeep_helpers import head_of
 
 from bucketlog import NotLive
@@ -85,3 +85,49 @@ async def test_keys_that_only_read_learn_an_outcome_under_another_name_for_the_s
         world.bucket.inject("denied", "PUT")
         b = await start_at(world, "b", HOME, FAR)
         assert (await b.run(b.db.outcome(id))).saved
+
+
+@virtual
+async def test_a_clone_is_not_moved():
+    with World() as world:
+        await with_second_endpoint(world, dict)
+        b = await start_at(world, "b", HOME, FAR)
+        with pytest.raises(NotLive, match="is a clone"):
+            await b.run(b.db.move(NEW))
+        assert not contents(world.bucket.place(NEW, FAR))
+
+
+async def ahead_of_second_endpoint(world, objects):
+    await with_second_endpoint(world, objects)
+    b = await start_at(world, "b", HOME)
+    await b.run(b.db.put("later", 1))
+    await b.run(b.db.close())
+    return await start_at(world, "b", HOME, FAR, follow=False)
+
+
+@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("is_head_lost", [False, True])
+@virtual
+async def test_a_clone_is_recovered_only_by_force(to, is_head_lost):
+    with World() as world:
+        b, clone = await ahead_of_second_endpoint(world, dict), world.bucket.place(HOME, FAR)
+        if is_head_lost:
+            clone.delete("head")
+        before = contents(clone)
+        with pytest.raises(NotLive, match=r"is a clone.*--force"):
+            await recover_to(b, to)
+        assert contents(clone) == before
+        await recover_to(b, to or HOME, force=True)
+        assert (await (await start_at(world, "c", to or HOME, FAR)).db.get("later")).exists
+
+
+@pytest.mark.parametrize("second", ["another name", "a clone of a server that is gone"])
+@virtual
+async def test_a_store_is_recovered_at_an_endpoint_that_is_not_shown_to_be_a_clone(second):
+    with World() as world:
+        b = await ahead_of_second_endpoint(world, (lambda objects: objects) if second == "another name" else dict)
+        world.bucket.place(HOME, FAR).delete("head")
+        if second != "another name":
+            cut_off_first_endpoint(world)
+        await recover_to(b, None)
+        await b.run(b.db.put("k", 1))

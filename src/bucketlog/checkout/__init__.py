@@ -13,6 +13,7 @@ from bucketlog.replica.departures import note_departure as note_departure
 from bucketlog.replica.departures import places_before as places_before
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.replica.residence import anchored_at as anchored_at
+from bucketlog.replica.residence import cloned_from as cloned_from
 from bucketlog.replica.residence import describe_copy as describe_copy
 from bucketlog.replica.residence import find_moved as find_moved
 from bucketlog.replica.residence import has_remains as has_remains

@@ -77,6 +77,7 @@ async def move(
         at = head.position
         if is_same_address(checkout.bucket, to.bucket):
             return Move(to.bucket.url, at.commit, at.lineage.hex(), 0, 0)
+        await checkout.require_home()  # which also tests for a clone
     async with aclosing(checkout.client.at(url or checkout.bucket.url)) as old:
         return await _Mover(checkout, old, to, message, progress).run(fences)
 

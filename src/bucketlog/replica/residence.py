@@ -101,6 +101,11 @@ class Whereabouts(Struct, frozen=True):
     came_from: str | None = None  # the endpoint at which it last knew the store, until this one is shown to be the same
     is_clone: bool = False  # this one was shown not to be
 
+    @property
+    def last_known_at(self) -> str | None:
+        """The endpoint at which it last knew the store."""
+        return self.endpoint if self.is_home and self.came_from is None else self.came_from
+
     def home_for(self, bucket: Bucket) -> Home | None:
         """Under the name by which this checkout reached it."""
         if self.home and self.url != bucket.url:  # it has followed the store here since
@@ -116,7 +121,7 @@ async def note_whereabouts(client: BucketClient, folder: Path, home: Home | None
 async def _note_whereabouts(client: BucketClient, folder: Path, home: Home | None) -> Whereabouts:
     found = Whereabouts(client.bucket.url, client.bucket.endpoint, not await original_of(client, home), home)
     if (known := recall_whereabouts(folder)) and home and known.home == home and found.endpoint != home.endpoint:
-        came_from = known.endpoint if known.is_home and known.came_from is None else known.came_from
+        came_from = known.last_known_at
         if came_from != found.endpoint:
             found = replace(found, came_from=came_from, is_clone=known.is_clone and known.endpoint == found.endpoint)
     _remember(client, folder, found)
@@ -135,6 +140,17 @@ def recall_whereabouts(folder: Path) -> Whereabouts | None:
             return Whereabouts(url, endpoint, is_home=True)
         return json.decode(note, type=Whereabouts)
     return None
+
+
+async def cloned_from(client: BucketClient, known: Whereabouts | None) -> str | None:
+    """The endpoint at which the checkout last knew the store, if the client's is shown to be a clone of it."""
+    endpoint = client.bucket.endpoint
+    if not (known and known.home and known.last_known_at) or endpoint in (known.home.endpoint, known.last_known_at):
+        return None
+    is_clone = await is_another_server(client, known.last_known_at)
+    if is_clone is None:
+        is_clone = known.is_clone and known.endpoint == endpoint
+    return known.last_known_at if is_clone else None
 
 
 class Residence:
@@ -173,12 +189,11 @@ class Residence:
         if home and not found.is_home:
             raise not_home(bucket, home)
         if found.came_from is not None:
-            await self._require_no_clone(found, found.came_from)
+            await self._require_no_clone(found)
         self._approved, self._home = bucket, home
 
-    async def _require_no_clone(self, found: Whereabouts, came_from: str) -> None:
-        is_clone = await is_another_server(self._client, came_from)
-        if is_clone or (is_clone is None and found.is_clone):
+    async def _require_no_clone(self, found: Whereabouts) -> None:
+        if came_from := await cloned_from(self._client, found):
             _remember(self._client, self._folder, replace(found, is_clone=True))
             raise NotLive(
                 f"{found.url} on {found.endpoint} is a clone of the store on {came_from}, "

@@ -13,6 +13,7 @@ from bucketlog.checkout import (
     Checkout,
     Fence,
     LocalView,
+    cloned_from,
     extend_trail,
     has_remains,
     naming_writes,
@@ -22,6 +23,7 @@ from bucketlog.checkout import (
     note_whereabouts,
     original_of,
     read_collected_rounds,
+    recall_whereabouts,
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.history import setting
@@ -92,6 +94,8 @@ async def recover(
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
+    if not (dry_run or (to and force)):  # the test writes an object
+        await _require_no_clone(checkout)
     async with (
         stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
         aclosing(checkout.client.at(checkout.bucket.url)) as origin,
@@ -99,6 +103,17 @@ async def recover(
         recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
+
+
+async def _require_no_clone(checkout: Checkout) -> None:
+    """A clone is nearly always behind, so it looks like a store that was rolled back."""
+    bucket = checkout.bucket
+    if original := await cloned_from(checkout.client, recall_whereabouts(checkout.folder)):
+        raise NotLive(
+            f"{bucket.url} on {bucket.endpoint} is a clone of the store on {original}, so nothing was changed",
+            advice="Work in the original. If that is lost for good, keep every writer away from it, "
+            f"and add `--to {bucket.url} --force`.",
+        )
 
 
 class _Recovery:
