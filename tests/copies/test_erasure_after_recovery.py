@@ -2,14 +2,16 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
-from upkeep_helpers import joined_records, records, spares_in
+from upkeep_helpers import fill, joined_records, records, spares_in
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.protocol import names
 from bucketlog.protocol.places import backup_head
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -411,4 +413,45 @@ async def test_an_erasure_reaches_a_recovery_that_was_rolled_back_before_any_wri
         world.bucket.write("head", before)
         await asyncio.sleep(610)
         await b.run(erase(b.db))
+        assert not holding(world.bucket)
+
+
+@pytest.mark.parametrize("left_by", ["move", "recovery"])
+@virtual
+async def test_a_rival_recovery_is_not_taken_for_a_collection(left_by):
+    with World() as world:
+        [a] = await idle(world, "a")
+        await a.db.put("first", 1)
+        await a.run(a.db.backup(BACKUP, endpoint=FAR))
+        if left_by == "move":
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        await a.db.put("later", SECRET)
+        await asyncio.sleep(5)
+        if left_by == "move":
+            await a.run(a.db.move(NEW, endpoint=FAR))
+        else:
+            world.bucket.delete("head")
+            await recover_to(a, NEW, endpoint=FAR)
+        world.bucket.place(NEW, FAR).objects.clear()
+        await asyncio.sleep(5)
+        await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
+        lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
+        await fill(c.db, 20)
+        world.bucket.place(NEW, FAR).delete("head")
+        told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        assert lacked and set(lacked) <= set(holding(world.bucket))
+        assert "gc --keep-history 0" in told
+
+
+@virtual
+async def test_a_recovery_at_a_place_that_the_store_moved_from_drops_its_old_posts():
+    with World() as world:
+        a, _ = await backed_up(world)
+        world.bucket.write(post := names.new_post(1, bytes(16), 1, Random(0)), SECRET.encode())
+        await a.run(a.db.move(NEW))
+        await a.run(erase(a.db))
+        world.bucket.place(NEW).delete("head")
+        assert post in holding(world.bucket)
+        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
         assert not holding(world.bucket)

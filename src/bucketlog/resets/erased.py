@@ -1,6 +1,7 @@
 """A recovery onto a copy must not bring back what the store has erased since the copy was made."""
 
 import math
+from collections.abc import Iterable
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, Missing, logger
@@ -8,6 +9,7 @@ from bucketlog.checkout import Checkout, read_collected_rounds
 from bucketlog.errors import Corrupt, Diverged, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.resets.standing import examine
@@ -19,9 +21,18 @@ def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
     return copy.index.history_round < history_round and next(later, math.inf) > kept_since
 
 
-def was_collected_past(round: int, history_round: int, collected_round: int) -> bool:
-    """A recovery also starts the history again, but leaves what came before it, which may be all that it discarded."""
-    return round < collected_round or round < history_round < round + RECOVERY_GAP
+async def ends_on_another_branch(
+    client: BucketClient, last_round: int, noted: list[Lineage], passed: Iterable[bytes]
+) -> bool:
+    """Whether its newest object is of a round that a noted recovery jumped over, or of one that the store never met."""
+    forks = [each.fork for each in noted if each.fork and each.cause == "recover"]
+    rounds, end_marks = await _rounds_below(client, last_round + 1), list(map(names.spare_after, forks))
+    newest = max((key for key in rounds if key not in end_marks), key=rounds.__getitem__, default=None)
+    if not (forks and newest):
+        return False
+    is_jumped_over = any(fork.round < rounds[newest] < fork.round + RECOVERY_GAP for fork in forks)
+    is_known = bytes.fromhex(newest.split("/")[1]) in [*passed, *(each.id for each in noted)]
+    return is_jumped_over or (rounds[newest] >= RECOVERY_GAP and not is_known)
 
 
 async def last_round_at(client: BucketClient, held_round: int) -> int | None:
@@ -70,8 +81,8 @@ async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Hea
         )
 
 
-async def _rounds_below(client: BucketClient, floor: int) -> dict[str, int]:
-    keys = [entry.key for entry in await client.whole_listing(names.LINEAGES)]
+async def _rounds_below(client: BucketClient, floor: int, prefix: str = names.LINEAGES) -> dict[str, int]:
+    keys = [entry.key for entry in await client.whole_listing(prefix)]
     return {key: round for key in keys if (round := names.round_of(key)) is not None and round < floor}
 
 
@@ -84,7 +95,7 @@ def recovered_at(head: Head) -> int:
 async def delete_between(client: BucketClient, first_round: int, floor: int) -> None:
     """For a recovery that has landed, and so refers to nothing that is named below its floor."""
     try:
-        rounds = await _rounds_below(client, floor)
+        rounds = await _rounds_below(client, floor) | await _rounds_below(client, floor, names.INBOX)
         await client.delete([key for key, round in rounds.items() if round >= first_round])
     except Unavailable as error:
         raise Unfinished(

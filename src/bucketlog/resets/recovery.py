@@ -40,11 +40,11 @@ from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.erased import (
     delete_between,
+    ends_on_another_branch,
     holds_erased,
     kept_by_move,
     last_round_at,
     recovered_at,
-    was_collected_past,
 )
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
@@ -366,7 +366,12 @@ class _Recovery:
         known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
         history_round = max([self._history_round, collected_round, *known])
         if holds_erased(copy, history_round, held.time - self._history_s()) if copy else last < history_round:
-            is_spent = was_collected_past(copy.index.history_round if copy else last, history_round, collected_round)
+            began = copy.index.history_round if copy else last
+            is_spent = began < collected_round
+            # A recovery also starts the history again: far above what it went on from, but just above a rival.
+            if not is_spent and began < history_round < began + RECOVERY_GAP:
+                noted = noted_in(self._checkout.view())
+                is_spent = not await ends_on_another_branch(to, last, noted, self._salvage.ancestry.lineages)
             if copy and not is_spent:  # a later recovery hides any erasure, so only what the store has passed may go
                 is_proven = target.copy_of and not self._left_out.is_in_doubt(copy, held)
                 is_spent = bool(is_proven or self._salvage.ancestry.has(last, copy.position.chain))
