@@ -538,3 +538,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [scribe-06](bug-scribe-06-write-ids-empty-for-unfinished.md) | `write_ids` is empty for an `Unfinished` | fixed |
 | [scribe-07](bug-scribe-07-apply-exits-7-after-saving.md) | `apply` exits 7 after its commit is saved | fixed |
 | [scribe-08](bug-scribe-08-break-saved-but-lock-kept.md) | a break settles as saved, but the hung holder keeps the lock | fixed |
+| [vault-07](bug-vault-07-move-or-recover-at-a-clone.md) | `move` or `recover` at a clone of the server starts a second live store | fixed |
+| [vault-08](bug-vault-08-rival-taken-for-a-collection.md) | `recover --to` takes a rival recovery for a collection, and deletes saved commits | fixed |
+| [vault-09](bug-vault-09-recover-to-keeps-old-posts.md) | `recover --to` leaves erased values in the inbox of a place that the store had left | fixed |
