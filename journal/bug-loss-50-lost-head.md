@@ -10,12 +10,13 @@ Cause: Rounds stayed only in `head` until there were `seal_bytes` of them, even 
 
 Fix: `replica/spares.py`. Whoever makes a round stores it outside `head` too, as a segment that no index names, where
 every release's `recover` finds it. Except on Amazon S3 the write waits for that, which closes the gap. On Amazon S3 the
-upload starts as the swap is answered, a closing process waits up to 2 s for it, and the next writer includes what an
+upload starts as the swap is answered, a closing process waits up to 5 s for it, and the next writer includes what an
 earlier one missed.
 
-Still open: on Amazon S3, a writer that is killed or cut off before that request succeeds, or that ends with an async
-database still open, if `head` and every checkout with
-the round are then lost before the next write. `recover` says that writes after its commit are missing.
+Still open: on Amazon S3, a writer that is killed or cut off before that request succeeds, as the workers of
+`with multiprocessing.Pool()` are, or that ends with an async database still open, or while that request fails for over
+5 s, if `head` and every checkout with the round are then lost before the next write.
+`recover` says that writes after its commit are missing.
 
 Tried: Waiting for the spare on Amazon S3 too. It closes the gap, but fails two tests of the write path at S3's latency:
 200 writers at once made 4,499 requests where 3,000 are allowed, and a lone writer made 7 commits a second where it must
@@ -34,7 +35,8 @@ a saved one. If only the round's maker waits, a posted write is still reported o
 Cost: One more PUT for each round, and an object until collection. A command ends one round trip later. After a rollback
 of `head` alone, `recover` now sees more of what it would leave out, and so asks for `--discard` more often.
 
-Later: Testers found gaps in this fix: spares-01, spares-04, tally-01, tally-02 and tally-04.
+Later: Testers found gaps in this fix: spares-01, spares-04, tally-01, tally-02, tally-04, owed-03, scribe-02 and
+scribe-04.
 
 Test: `tests/replica/test_spares.py`. The rest is `test_a_write_outlives_head_and_a_writer_that_is_killed_at_once`, in
 `tests/known_issues/`, expected to fail.

@@ -15,4 +15,4 @@ Cost: Such a script ends a request later, or up to 2 s in an outage.
 
 Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write`, in `tests/replica/test_spares.py`.
 
-Limit: A write by an exit handler that was registered before bucketlog was loaded is not waited for.
+Later: scribe-02 and scribe-04.

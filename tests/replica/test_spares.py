@@ -353,6 +353,20 @@ async def test_on_s3_a_round_that_a_poll_shows_before_its_swap_times_out_has_a_s
     assert list(await joined_records(world)) == ["saved"]
 
 
+@pytest.mark.parametrize("fault", ["hang", "slow_down"])
+@virtual
+async def test_on_s3_closing_outlasts_a_hung_request_or_seconds_of_throttling(world, fault):
+    world.bucket.is_like_minio = False
+    a, b = await start(world, "ab")
+    world.bucket.inject(fault, "PUT", "lineages/", count=1 if fault == "hang" else None)
+    await a.run(a.db.put("saved", 1))
+    asyncio.get_running_loop().call_later(4, world.bucket.heal)
+    await a.run(a.db.close())
+    world.bucket.delete("head")
+    await recover(b)
+    assert list(await joined_records(world)) == ["saved"]
+
+
 UNCLOSED = """
 import atexit, multiprocessing, os, sys
 atexit.register(lambda: kept and kept[0].put("at exit", 1))
@@ -389,3 +403,38 @@ def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_writ
     assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
     with bucketlog.open(tmp_path, max_staleness=0) as db:
         assert db.get("at exit").exists == ("keeps" in ending)
+
+
+LATE = """
+import atexit, logging, multiprocessing, sys, threading
+import bucketlog
+
+def save():
+    db.put("saved", 1)
+
+def open_and(then):
+    global db
+    db = bucketlog.open(sys.argv[1])
+    then()
+
+def save_after_main():
+    threading.Thread(target=lambda: (threading.main_thread().join(), save())).start()
+
+class Audit(logging.Handler):
+    def flush(self):
+        save()
+"""
+LATE_WRITES = {
+    "exit handler": "atexit.register(save); open_and(bool)",
+    "logging": "open_and(lambda: logging.getLogger().addHandler(Audit()))",
+    "forked thread": "multiprocessing.get_context('fork').Process(target=open_and, args=[save_after_main]).start()",
+}
+
+
+@pytest.mark.parametrize("ending", LATE_WRITES.values(), ids=LATE_WRITES)
+def test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare(store, url, tmp_path, ending):
+    prefix = url.split("/", 3)[3]
+    bucketlog.init(url, tmp_path)
+    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/", count=4)])
+    subprocess.run([sys.executable, "-c", LATE + ending, tmp_path], check=True)
+    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))

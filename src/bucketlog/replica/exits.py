@@ -3,16 +3,23 @@
 import asyncio
 import atexit
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
-PARTING_WAIT_S: Final = 2.0
+PARTING_WAIT_S: Final = 5.0  # enough to repeat a try that hangs
 _LOOK_S: Final = 0.005
 
 _uploads: dict[asyncio.Task[None], Callable[[], None]] = {}
+_last_waiter = 0  # the id of this process, once it has begun its last wait
+
+
+def is_too_late_to_hold_exit() -> bool:
+    """As for the exit handlers that run after this module's, such as that of `logging`."""
+    return _last_waiter == os.getpid()
 
 
 def hold_exit_for(upload: asyncio.Task[None], hurry: Callable[[], None]) -> None:
@@ -20,8 +27,11 @@ def hold_exit_for(upload: asyncio.Task[None], hurry: Callable[[], None]) -> None
     upload.add_done_callback(lambda _: _uploads.pop(upload, None))
 
 
-def _wait_for_uploads() -> None:
+def _wait_for_uploads(is_last: bool) -> None:
     """It closes nothing, since a later exit handler may still write."""
+    global _last_waiter
+    if is_last:
+        _last_waiter = os.getpid()
     running = []
     for upload, hurry in _uploads.copy().items():
         with suppress(RuntimeError):  # its loop has just been closed
@@ -33,8 +43,18 @@ def _wait_for_uploads() -> None:
         time.sleep(_LOOK_S)
 
 
-atexit.register(_wait_for_uploads)
-with suppress(RuntimeError):  # the process is ending already
-    # A forked child of `multiprocessing` runs only these.
-    threading._register_atexit(_wait_for_uploads)  # type: ignore[attr-defined]
+def _before_threads_are_joined() -> None:
+    """A forked child of `multiprocessing` runs no `atexit` handler. Elsewhere, threads may go on for days."""
+    parent_process = getattr(sys.modules.get("multiprocessing.process"), "parent_process", bool)
+    _wait_for_uploads(is_last=bool(parent_process()))
+
+
+atexit.register(_wait_for_uploads, is_last=True)
+try:
+    threading._register_atexit(_before_threads_are_joined)  # type: ignore[attr-defined]
+except RuntimeError:  # the process is ending already, and on its main thread that means an exit handler
+    if threading.current_thread() is threading.main_thread():
+        _wait_for_uploads(is_last=True)
+    else:
+        _before_threads_are_joined()
 os.register_at_fork(after_in_child=_uploads.clear)

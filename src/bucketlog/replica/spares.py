@@ -6,6 +6,7 @@ reported or another round is built on it. On other servers nothing waits for a s
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -20,7 +21,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.replica.exits import PARTING_WAIT_S, hold_exit_for
+from bucketlog.replica.exits import PARTING_WAIT_S, hold_exit_for, is_too_late_to_hold_exit
 from bucketlog.replica.late_uploads import get_start, take_back_if_erased
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.tasks import Signal, stop
@@ -28,6 +29,7 @@ from bucketlog.tasks import Signal, stop
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 1200  # an hour or more
 _SLOWEST_BYTES_PER_S = 1000
+_HURRIED_PAUSE_S = 0.5
 
 
 class Unsecured(Unavailable):
@@ -43,7 +45,8 @@ class Spares:
         self._put_took_s = 0.0
         self._unspared: Head | None = None
         self._upload: asyncio.Task[None] | None = None
-        self._closing = Signal()
+        self._waited_for: asyncio.Task[None] | None = None
+        self._hurried, self._hurries_until = Signal(), -math.inf
         self._in_doubt: dict[bytes, Head] = {}  # by chain
 
     def note_sending(self, head: Head) -> None:
@@ -61,7 +64,10 @@ class Spares:
     async def after_swap(self, head: Head, etag: str) -> None:
         """Raises `Unavailable` unless the round may be reported."""
         if not self._client.bucket.may_swap_twice:
-            return self._upload_soon(head)
+            self._upload_soon(head)
+            if is_too_late_to_hold_exit() and self._upload is not self._waited_for:  # once, however long it fails
+                await self._wait_for_upload()
+            return
         looking = asyncio.create_task(get_start(self._client, names.ANCHOR, _START_BYTES))
         try:
             await self._secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, is_own=True)
@@ -85,18 +91,26 @@ class Spares:
 
     async def close(self) -> None:
         self._in_doubt.clear()
-        self._closing.notify()
         try:
-            if self._upload and not self._upload.done():
-                await asyncio.wait([self._upload], timeout=PARTING_WAIT_S)
+            await self._wait_for_upload()
         finally:
             await stop(self._upload)
+
+    async def _wait_for_upload(self) -> None:
+        self._hurry()
+        self._waited_for = self._upload
+        if self._upload and not self._upload.done():
+            await asyncio.wait([self._upload], timeout=PARTING_WAIT_S)
+
+    def _hurry(self) -> None:
+        self._hurries_until = self._client.env.now() + PARTING_WAIT_S
+        self._hurried.notify()
 
     def _upload_soon(self, head: Head) -> None:
         self._unspared = head
         if self._upload is None or self._upload.done():
             self._upload = asyncio.create_task(self._upload_unspared())
-            hold_exit_for(self._upload, self._closing.notify)
+            hold_exit_for(self._upload, self._hurry)
 
     async def _upload_unspared(self) -> None:
         """With the unsealed rounds of other processes, which may have been killed before they could."""
@@ -110,7 +124,8 @@ class Spares:
                 reply = await self._put(names.spare(at.lineage, at.round, at.chain), frames)
                 if isinstance(reply, Unknown) and reply.status != 412:  # which means that an earlier try landed
                     self._unspared = self._unspared or head
-                    await self._closing.wait(retry.next_pause_s())
+                    longest_s = _HURRIED_PAUSE_S if self._client.env.now() < self._hurries_until else math.inf
+                    await self._hurried.wait(min(longest_s, retry.next_pause_s()))
                 else:
                     self._spared_through = at.round
                     retry.reset()
