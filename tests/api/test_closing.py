@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,3 +124,29 @@ def test_a_forked_child_does_not_read_through_its_parents_handle(db):
             os._exit(refused)
     assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 2
     assert db.get("k").value == 1
+
+
+COMBINER = """
+import atexit, sys
+atexit.register(lambda: (print(checkout.health.has_role), db.put("at exit", 1)))
+import bucketlog
+from bucketlog.api.database import checkout_of
+
+db = bucketlog.open(sys.argv[1])
+checkout = checkout_of(db._inner)
+while not checkout.health.has_role:
+    db.add("mine")
+"""
+
+
+def test_a_script_that_ends_as_the_combiner_gives_up_the_role_and_may_still_write(url, tmp_path):
+    bucketlog.init(url, tmp_path / "mine")
+    bucketlog.join(url, tmp_path / "theirs")
+    command = [sys.executable, "-c", COMBINER, tmp_path / "mine"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        while process.poll() is None:
+            with bucketlog.open(tmp_path / "theirs", follow=False) as teammate:
+                teammate.add("theirs")
+        assert process.stdout.read() == "False\n"
+    with bucketlog.open(tmp_path / "theirs", max_staleness=0) as db:
+        assert db.get("at exit").exists

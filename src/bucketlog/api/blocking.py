@@ -328,8 +328,12 @@ _opened_by: weakref.WeakKeyDictionary[Database, int] = weakref.WeakKeyDictionary
 
 @atexit.register
 def _hand_over() -> None:
-    """A script that ends with the combiner's role would leave other writers waiting for it."""
+    """A script that ends with the combiner's role would leave other writers waiting for it.
+
+    It closes nothing, since a later exit handler may still write.
+    """
     for database, process in list(_opened_by.items()):
         checkout = database._inner._open_checkout
         if process == os.getpid() and checkout and checkout.health.has_role:
-            database.close()
+            with suppress(Error):  # another thread has closed it
+                database._thread.run(checkout.retire())

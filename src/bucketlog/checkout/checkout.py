@@ -154,7 +154,7 @@ class Checkout:
         seen = known.header, known.head, known.etag, known.confirmed_at, replica.requests.count
         pace = poller.schedule.slowdown, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
         polls = poller.is_awake, replica.is_damaged, poller.error
-        has_role = writer is not None and known.combining.combiner == writer.machine.id
+        has_role = writer is not None and writer.has_role
         written = known.swapped_round, writer.rounds.builder.sealer.last_key if writer else ""
         is_combining = has_role and known.combining.is_shared and self.env.now() - known.advanced_at < 1
         return Health(*seen, *pace, *polls, is_combining, has_role, *written)
@@ -475,6 +475,11 @@ class Checkout:
             with self.noting_damage():
                 return self.position
         return await self.sync()
+
+    async def retire(self) -> None:
+        """Give up the combiner's role, and stay open."""
+        if self._writer:
+            await self._writer.retire()
 
     async def close(self) -> None:
         try:

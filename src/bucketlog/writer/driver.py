@@ -81,12 +81,27 @@ class Writer:
         self.machine.hurry()
         self._work.set()
 
-    async def close(self) -> None:
-        self._pending.give_up(Unavailable("The checkout was closed while the write was waiting."))
+    @property
+    def has_role(self) -> bool:
+        return self._replica.known.combining.combiner == self.machine.id
+
+    async def retire(self) -> None:
+        """For a process that is ending, but may still write. From now on it does so as a short command would."""
+        self.machine.following_since = math.inf
+        self._leave_soon()
+        give_up_at = self._env.now() + 2 * LINGER_S
+        while self.has_role and self._driving and not self._driving.done() and self._env.now() < give_up_at:
+            await self._replica.changed.wait(_READING_BEAT_S)
+
+    def _leave_soon(self) -> None:
         self.machine.leave_at = self._env.now() + LINGER_S
         self._work.set()
+
+    async def close(self) -> None:
+        self._pending.give_up(Unavailable("The checkout was closed while the write was waiting."))
+        self._leave_soon()
         try:
-            if self._driving and self._replica.known.combining.combiner == self.machine.id:
+            if self._driving and self.has_role:
                 await asyncio.wait([self._driving], timeout=2 * LINGER_S)
         finally:
             await self._children.close()
