@@ -541,3 +541,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [vault-07](bug-vault-07-move-or-recover-at-a-clone.md) | `move` or `recover` at a clone of the server starts a second live store | fixed |
 | [vault-08](bug-vault-08-rival-taken-for-a-collection.md) | `recover --to` takes a rival recovery for a collection, and deletes saved commits | fixed |
 | [vault-09](bug-vault-09-recover-to-keeps-old-posts.md) | `recover --to` leaves erased values in the inbox of a place that the store had left | fixed |
+| [reader-01](bug-reader-01-exit-closes-combiner.md) | the combiner's database is closed at exit before other handlers have written | fixed |
+| [scribe-02](bug-scribe-02-late-write-no-spare.md) | a write that comes after the wait at exit gets no spare | fixed |
+| [scribe-04](bug-scribe-04-command-gives-up-spare.md) | one hung request, and a command ends with no spare | fixed |
