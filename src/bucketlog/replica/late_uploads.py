@@ -9,7 +9,9 @@ from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
+from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import Closed
+from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 
 _PROMPT_S = 2.0  # an erasure leaves a round twice this long
@@ -32,11 +34,30 @@ async def take_back_if_erased(client: BucketClient, key: str, frames: Sequence[F
         except (Corrupt, Closed):
             return 0
 
+    async def read_if_left_out() -> bool | Unknown:
+        if isinstance(reply := await client.get(names.HEAD), Unknown):
+            return reply
+        try:
+            return _is_left_out(frames[-1], HeadBytes(reply.body).whole().index)
+        except (Corrupt, Closed):
+            return True
+
     date = client.bucket.time() or client.time()  # the last reply's, which shows even a hidden pause
     is_erased = False
     if date - frames[-1].time > _PROMPT_S:
         with suppress(Unavailable):  # the next collection would
-            is_erased = await client.until_answered(Action.READ, "read head", read_history_round) >= frames[0].round
+            history_round = await client.until_answered(Action.READ, "read head", read_history_round)
+            is_recovered = history_round > frames[-1].round + RECOVERY_GAP // 2
+            if is_recovered and await client.until_answered(Action.READ, "read head", read_if_left_out):
+                return False
+            is_erased = history_round >= frames[0].round
             if is_erased:
                 await client.delete([key])
     return is_erased
+
+
+def _is_left_out(frame: Frame, index: Index) -> bool:
+    """By a recovery, with which the history still begins. This may then be the only copy of its writes."""
+    recoveries = {each.commit: each.fork for each in index.lineages if each.fork and each.cause == "recover"}
+    is_jumped_over = any(fork.commit < frame.commit < commit for commit, fork in recoveries.items())
+    return is_jumped_over and index.snapshots[0].reset_commit in recoveries

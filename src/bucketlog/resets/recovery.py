@@ -32,7 +32,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import Home, backup_head, stop_notice
+from bucketlog.protocol.places import Home, backup_head, is_end_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -57,6 +57,7 @@ from bucketlog.resets.stand_in import stand_in_for
 from bucketlog.resets.standing import (
     Standing,
     examine,
+    has_spare_after,
     is_same_address,
     occupied,
     replace_head,
@@ -276,20 +277,24 @@ class _Recovery:
             recent = []
         await self._take_outputs()
         write, [frame] = WriteState(), new_head().frames
-        write.id = id
+        write.id, mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
         with naming_writes(write):
-            async with self._withdrawn_if_refused(uploaded):
+            async with self._withdrawn_if_refused(uploaded, mark):
                 kept = await self._before_replacing(client, found, found)
                 for fence in fences:  # no log is left to judge them
                     fence.check()
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
                     await self._predecessors.close(earlier, held, start.round, self._before_replacing)
+                    async with aclosing(earlier.client()) as old:
+                        await self._shut_out_late_round(old, mark)
+                if not self._is_elsewhere or self._predecessors.has_met_target:
+                    await self._shut_out_late_round(client, mark)
                 write.note_sent(frame.round)
                 report, landed = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
             if landed.frames and landed.frames[0].follows(start):  # or writers have sealed it
                 await spare_opening(client, start, landed.frames[0])
-            await mark_ends(client, held, found, stop_notice(start.round, "began a recovery, and `head` went back"))
+            await mark_ends(client, held, found, mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
                 for closed in self._to_close:
@@ -304,15 +309,30 @@ class _Recovery:
                 report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
+    async def _shut_out_late_round(self, client: BucketClient, mark: bytes) -> None:
+        """The lost `head` may have had one more round, whose writes are called saved once it has its spare."""
+        key = names.spare_after(self._held)
+        if not client.bucket.may_swap_twice or self._salvage.has_met(client.bucket, key):
+            return
+        if await client.swap(key, mark, CREATE) and not await client.read(key, is_end_mark):
+            raise Conflict(
+                f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
+                "Run it again, and it keeps that write."
+            )
+
     @asynccontextmanager
-    async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
+    async def _withdrawn_if_refused(self, uploaded: Uploaded, mark: bytes) -> AsyncIterator[None]:
         """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
         try:
             yield
         except (Conflict, Diverged):
             with suppress(Unavailable):
-                if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
-                    await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
+                client, end = self._client, names.spare_after(self._held)
+                if not (found := await examine(client)).forward:  # or this one may have landed, and been moved since
+                    await client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
+                is_back = found.head and found.head.position == self._held  # and its end mark would stop it
+                if is_back and await has_spare_after(client, self._held) and await client.read(end, bytes) == mark:
+                    await client.delete([end])
             raise
 
     async def _swap(

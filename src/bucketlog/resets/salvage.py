@@ -1,6 +1,6 @@
 """Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 
@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing, logger
+from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout import Checkout, Stretch, read_stretches
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
@@ -53,6 +54,7 @@ class Salvage:
         self._spans: list[_Span] = []
         self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
         self._listed: dict[str, float] = {}  # with their dates
+        self._surveyed: dict[tuple[str, str], Container[str]] = {}  # by URL and endpoint: the keys of its last run
         self._unread: dict[int, Unavailable] = {}  # by the round that the object might have led to
         self.ancestry = Ancestry(checkout)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
@@ -72,6 +74,7 @@ class Salvage:
         """With `may_skip`, a snapshot can bridge rounds that are gone."""
         held, self._spans, self._bridges, self.snapshots = self._checkout.position, [], [], []
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
+        self._surveyed[self._client.bucket.url, self._client.bucket.endpoint] = named
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
             lineage = bytes.fromhex(key.split("/")[1])
@@ -90,6 +93,9 @@ class Salvage:
         await self._follow_spans()
         while may_skip and await self._cross(self._bridges):
             await self._follow_spans()
+
+    def has_met(self, bucket: Bucket, key: str) -> bool:
+        return key in self._surveyed.get((bucket.url, bucket.endpoint), ())
 
     def require_nothing_unread(self) -> None:
         """A failed read proves no loss, so the local copy must have come past that object some other way."""
