@@ -544,3 +544,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-01](bug-reader-01-exit-closes-combiner.md) | the combiner's database is closed at exit before other handlers have written | fixed |
 | [scribe-02](bug-scribe-02-late-write-no-spare.md) | a write that comes after the wait at exit gets no spare | fixed |
 | [scribe-04](bug-scribe-04-command-gives-up-spare.md) | one hung request, and a command ends with no spare | fixed |
+| [vault-10](bug-vault-10-write-saved-during-a-recovery.md) | a write whose spare lands during a recovery is called saved, and is lost | fixed |
