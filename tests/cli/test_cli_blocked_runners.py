@@ -133,6 +133,24 @@ async def main():
 Heartbeat.renew = renew_slowly
 asyncio.run(main())
 """
+# It renews and regains nothing, but is not silent, as between calls that keep the GIL.
+STARVED_RUNNER = """
+import asyncio, contextlib, sys, time
+import bucketlog
+from bucketlog.leases.heartbeat import Heartbeat
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        async def task(job):
+            async with db.lease("x", ttl=32) if sys.argv[1:] else contextlib.nullcontext():
+                open("started", "w").close()
+                time.sleep(600)
+
+        await db.work({"task": task}, ttl=48)
+
+Heartbeat.renew = lambda *_: asyncio.sleep(600)
+asyncio.run(main())
+"""
 # A thread that is no job keeps the GIL.
 HOSTED_RUNNER = """
 import ctypes, threading
@@ -312,6 +330,27 @@ def test_a_stand_in_leaves_renewals_alone_that_are_slow_but_in_time(cli, teammat
     assert cli.start(command=[sys.executable, "-c", SLOW_RUNNER]).wait(PATIENCE_S) == 0
     assert outcomes(teammate.jobs.show("one")) == ["done"]
     assert "resume job one" not in [commit.message for commit in teammate.log(system=True)]
+
+
+def start_starved(cli, teammate, *words):
+    teammate.jobs.submit("task", "one")
+    cli.start(*words, command=[sys.executable, "-c", STARVED_RUNNER])
+    until((cli.folder / "started").exists)
+
+
+def test_a_stand_in_does_not_leave_a_job_to_the_last_seconds_of_its_ttl(cli, teammate, store):
+    start_starved(cli, teammate)
+    define(cli, task=script("touch again"))
+    cli.start("work", env=os.environ | store.environ("spare"))
+    time.sleep(43)
+    store.set_faults([Fault("slow_down", method="PUT", client="test")])
+    time.sleep(25)  # a takeover would have come by then
+    assert not (cli.folder / "again").exists()
+
+
+def test_a_stand_in_keeps_a_jobs_lock_that_would_expire_before_the_job(cli, teammate):
+    start_starved(cli, teammate, "with a lock")
+    cli("lock", "x", "-w", "42", "--", "true", code=5)
 
 
 def test_a_sole_job_is_not_timed_out_for_another_thread_that_keeps_the_gil(cli, teammate):

@@ -28,6 +28,18 @@ async def main():
 
 asyncio.run(main())
 """
+LOCKING_RUNNER = """
+import ctypes, pathlib
+import bucketlog
+
+def keeps_the_gil(job):
+    with db.lease("x", ttl=3):
+        pathlib.Path("started").touch()
+        ctypes.PyDLL(None).sleep(300)
+
+with bucketlog.open() as db:
+    db.work({"job": keeps_the_gil})
+"""
 
 
 @pytest.fixture
@@ -44,6 +56,14 @@ def test_a_call_that_keeps_the_gil_beside_another_callable_costs_no_lease(cli, d
     (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "again"]\n')
     cli.start("work")
     expect(not comes_true(90, (cli.folder / "again").exists), "the job started again beside its first run")
+
+
+@open_bug("shift-01", always_shows=False)
+def test_a_call_that_keeps_the_gil_costs_a_job_no_lock_with_a_shorter_ttl(cli, db):
+    db.jobs.submit("job")
+    cli.start(command=[sys.executable, "-c", LOCKING_RUNNER])
+    until((cli.folder / "started").exists)
+    expect(cli.start("lock", "x", "-w", "30", "--", "true").wait() != 0, "another took the lock during the job's block")
 
 
 @open_bug("job-11", always_shows=False)

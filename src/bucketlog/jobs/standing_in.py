@@ -19,6 +19,7 @@ from typing import Any, Final
 
 import msgspec
 
+from bucketlog.bucket.client import Retry
 from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Error
@@ -153,7 +154,8 @@ class StandingIn:
             return kept + locks if kept else []
 
         kept = await checkout.read(grants, 0)
-        while self._is_starved and self._may_yet_renew():
+        has_locks = not all(grant.name.startswith(JOB_LEASES) for grant in kept)  # whose renewals no tick dates
+        while self._is_starved and not has_locks and self._may_yet_renew():
             await asyncio.sleep(TICK_S)
         if any(await asyncio.gather(*(self._change_heartbeat(checkout, grant) for grant in kept))):
             now = time.monotonic()
@@ -164,7 +166,7 @@ class StandingIn:
         """A changed heartbeat would refuse a renewal that is slow, but on its way."""
         now, ttl_s = time.monotonic(), self._principal.ttl_s
         is_silent = now - self._last.at > max(_SHORTEST_SILENCE_S, ttl_s / 6)
-        return not is_silent and now - self._last.renewed_at < ttl_s - max(_LEAST_LEAD_S, ttl_s / 15)
+        return not is_silent and now - self._last.renewed_at < ttl_s - max(_LEAST_LEAD_S, ttl_s / 4)
 
     def _must_keep(self, view: LocalView, entry: ledger.JobEntry) -> bool:
         """A cancelled job is let go, unless the next under its limit would then start beside it."""
@@ -174,17 +176,22 @@ class StandingIn:
     async def _change_heartbeat(self, checkout: Checkout, grant: Grant) -> bool:
         heartbeat = Heartbeat(checkout, grant)
         timeout_s, left_s = max(1.0, grant.ttl_s / 10), checkout.env.wait(grant.ttl_s)
+        retry, etag = Retry(checkout.env), ""
         while left_s() and self._is_starved:
-            match await heartbeat.read(timeout_s):
-                case Renewed(etag):
-                    pass
-                case Unknown(hint):
-                    etag = CREATE if hint is Hint.MISSING else ""
-                case _:
-                    break
-            if etag and isinstance(await heartbeat.stir(etag, timeout_s), Stored):
-                return True
-            await asyncio.sleep(max(TICK_S, grant.ttl_s / 30))
+            if not etag:
+                match await heartbeat.read(timeout_s):
+                    case Renewed(etag):
+                        pass
+                    case Unknown(hint):
+                        etag = CREATE if hint is Hint.MISSING else ""
+                    case _:
+                        break
+            if etag:
+                if isinstance(reply := await heartbeat.stir(etag, timeout_s), Stored):
+                    return True
+                if reply.hint is not Hint.THROTTLED:
+                    etag = ""
+            await retry.pause(longest_s=max(TICK_S, grant.ttl_s / 60))
         return False
 
     async def _time_out(self, checkout: Checkout, call: Call) -> None:
