@@ -545,3 +545,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [scribe-02](bug-scribe-02-late-write-no-spare.md) | a write that comes after the wait at exit gets no spare | fixed |
 | [scribe-04](bug-scribe-04-command-gives-up-spare.md) | one hung request, and a command ends with no spare | fixed |
 | [vault-10](bug-vault-10-write-saved-during-a-recovery.md) | a write whose spare lands during a recovery is called saved, and is lost | fixed |
+| [shift-01](bug-shift-01-stand-in-too-late-for-a-lock.md) | the stand-in is too late for a job's lock | partly fixed |
+| [shift-02](bug-shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | open |
+| [shift-03](bug-shift-03-stand-in-too-late-when-throttled.md) | on a throttled bucket the stand-in is too late, and jobs start again | fixed |

@@ -14,9 +14,9 @@ Fix: It does not wait if a job holds a lock, and so starts when 0.2.2 does.
 
 Cost: wraps-01 is back for a runner while one of its jobs holds a lock.
 
-Still open: The stand-in starts only once a job's renewal is half a TTL old, so a lock with a shorter TTL can expire first. Of
-the tester's nine jobs, with locks of 10 to 30 s under a TTL of 30 s, 0.2.1 lost seven, 0.2.2 one and this fix two, in one run
-each. It is a race. No fix was tried: the runner would have to report each lock's renewals, and the stand-in keep a pace for each.
+Still open: The stand-in starts only once a job's renewal is half a TTL old, so a lock with a shorter TTL can expire first. It
+is a race. In three runs of the tester's nine jobs, 0.2.2 lost 6 of 27 locks and this fix 4, all with a TTL of 10 or 12 s under
+the job's 30 s. No fix was tried: the runner would have to report each lock's renewals, and the stand-in keep a pace for each.
 
 Test: `test_a_stand_in_keeps_a_jobs_lock_that_would_expire_before_the_job`, in `tests/cli/test_cli_blocked_runners.py`. For the
 rest, `test_a_call_that_keeps_the_gil_costs_a_job_no_lock_with_a_shorter_ttl`, expected to fail.

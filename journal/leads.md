@@ -67,3 +67,6 @@ The last testers left these, all untried:
   the blocking `transact` raises `RuntimeError` for an async function while a loop runs; `AWS_SECURITY_TOKEN` is ignored.
 - A revert that c3467f6 made may not count as undoing its commit. A relative `AWS_CONFIG_FILE` may be lost at a `chdir`.
 - From the code: after a conflict, `snapshot --full` makes an empty round, whose `OutcomeUnknown` would settle as saved.
+- A script that exits right after `db.work` can lose an unclosed file's buffer, perhaps through the stand-in's daemon thread.
+- A claim that lands just before its deadline gets no protection as a late claim.
+- The stand-in's `_keep_jobs` uses the grants that it read before its wait, which lasts up to a quarter of the TTL.
