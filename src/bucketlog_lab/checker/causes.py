@@ -32,7 +32,7 @@ def _check_endings(history: History, jobs: Jobs, causes: "_Causes") -> None:
         errors = [each.error for each in history.all(Raised) if started and each.generation == started.generation]
         if started is None or not errors:
             history.fail("job spent", f"job {job} failed in commit {failure.commit}, though its code did not")
-        elif {"Unavailable", "OutcomeUnknown"} & set(errors):
+        elif {"Unavailable", "OutcomeUnknown"} & set(errors) and not causes.had_its_whole_timeout(started):
             history.fail("failed by an outage", f"job {job} failed in commit {failure.commit}, with {errors}")
         elif errors == ["LeaseLost"] and not causes.may_have_borrowed_a_lost_lease(started, failure.at):
             history.fail("job spent", f"job {job} failed for want of a lease, though its runner was sound")
@@ -70,6 +70,28 @@ class _Causes:
         has_lapsed = (until - since) * _FASTEST_CLOCK >= last.lasts_s
         is_handed_back = bool(closing and closing.author == runner) or self._gave_up_work(runner, since)
         return (has_lapsed or is_handed_back) and self._was_troubled(runner, since, until)
+
+    def had_its_whole_timeout(self, started: Started) -> bool:
+        """Whether the job's last write was refused only after renewals and commits had gone on for longer than that."""
+        history = self._history
+        raised = next(each for each in history.all(Raised) if each.generation == started.generation)
+        sent_at = [
+            sent.at
+            for sent in history.sent.values()
+            if (sent.lease, sent.generation) == (started.lease, started.generation)
+            if any((it.error, it.at) == ("Unavailable", raised.at) for it in history.replies.get(sent.id, ()))
+        ]
+        if not (sent_at and raised.timeout_s):
+            return False
+        renewals = [it for it in self._renewals[started.process, started.lease] if max(sent_at) <= it.at <= raised.at]
+        since = math.inf
+        for earlier, later in pairwise(sorted(renewals, key=lambda each: each.at)):
+            unseen_s = earlier.lasts_s / 2  # a longer gap may hide an outage
+            since = min(since, earlier.at) if later.at - earlier.at <= unseen_s else later.at
+            is_long = later.at - since >= raised.timeout_s + unseen_s
+            if is_long and any(since < entry.at < later.at for entry in history.log.values()):
+                return True
+        return False
 
     def may_have_borrowed_a_lost_lease(self, started: Started, until: float) -> bool:
         """A write from a pool is fenced by all the leases that its process has open."""

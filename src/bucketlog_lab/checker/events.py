@@ -135,6 +135,7 @@ class Raised(_Event):
 
     generation: int
     error: str
+    timeout_s: float = 0.0  # of its database's calls, if that is known
 
 
 class Held(_Event):

@@ -78,15 +78,17 @@ class Recorder:
         name: str,
         checkout: str,
         max_staleness: float | None,
+        timeout_s: float = 0.0,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
-        """`name` is unique to the process, and `max_staleness` is what the database was opened with."""
+        """`name` is unique to the process. `max_staleness` and `timeout_s` are what the database was opened with."""
         self.db = db
         self.name = name
         self.in_doubt: dict[str, str] = {}  # the store's id for each write whose outcome is unknown
         self._sink = sink
         self._checkout = checkout
         self._max_staleness = max_staleness
+        self._timeout_s = timeout_s
         self.now = clock
         self._numbers = itertools.count(1)
 
@@ -259,7 +261,9 @@ class Recorder:
                     cause = error.__context__ if type(error.__context__).__name__ == "HistoryGone" else error
                     if type(error.__cause__).__name__ == "DiskError":  # no outage kept it from reading its verdict
                         cause = error.__cause__ or cause
-                    self.record(Raised, generation=job.generation, error=type(cause).__name__)
+                    self.record(
+                        Raised, generation=job.generation, error=type(cause).__name__, timeout_s=self._timeout_s
+                    )
                     raise
                 put = {f"result/{job.id}": (id := self.new_id())}
                 self.record(Sent, id=id, put=put, job=job.id, **_fence.get())

@@ -75,13 +75,14 @@ class Caller(Recorder):
 
 
 class Client(Caller):
-    def __init__(self, stage: Stage, node: Node, max_staleness: float | None) -> None:
+    def __init__(self, stage: Stage, node: Node, max_staleness: float | None, timeout_s: float) -> None:
         super().__init__(
             node.db,
             stage.events.append,
             name=node.name,
             checkout=node.machine.name,
             max_staleness=max_staleness,
+            timeout_s=timeout_s,
             clock=true_time,
         )
         self.in_doubt = stage.in_doubt

@@ -140,7 +140,7 @@ class Fleet:
                 await node.join(timeout=timeout_s, set_aside=node.machine.sets_aside)
                 member.must_join &= member.machine is not node.machine
             await node.open(timeout=timeout_s, max_staleness=max_staleness, follow=follow)
-            return Client(self._stage, node, max_staleness)
+            return Client(self._stage, node, max_staleness, timeout_s)
         return None
 
     async def _live(self, member: Member, node: Node) -> None:

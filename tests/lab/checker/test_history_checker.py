@@ -90,6 +90,13 @@ def renewed(at):
     return Renewed(at=at, process="a", lease="job/j", generation=1, lasts_s=29)
 
 
+def job_whose_write_gives_up(renewals, others_commit_at=20, error="Unavailable", timeout_s=10):
+    write = [Sent(at=5, id="x", lease="job/j", generation=1), Reply(at=50, id="x", status="refused", error=error)]
+    raised = Raised(at=50, generation=1, error="Unavailable", timeout_s=timeout_s)
+    log = [logged(2, at=others_commit_at), logged(3, jobs={"j": "failed"})]
+    return [*attempt(1, 1), *write, *map(renewed, renewals), raised, *log]
+
+
 EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
 SUBMITTED_AND_REWOUND = [*saved("s", 1, 1, put={"a": 1}, submit=[{"id": "j"}]), logged(2, rewound_to=0)]
 
@@ -167,6 +174,16 @@ BAD = {
         "failed by an outage",
         [*attempt(1, 1), Raised(at=2, generation=1, error="Unavailable"), logged(2, jobs={"j": "failed"})],
     ),
+    "a job's write gives up too soon": (
+        "failed by an outage",
+        job_whose_write_gives_up([10, 20, 30, 40], timeout_s=20),
+    ),
+    "a job's write counts a gap in renewals": ("failed by an outage", job_whose_write_gives_up([6, 16, 36, 46])),
+    "a job's write gives up while the log stands still": (
+        "failed by an outage",
+        job_whose_write_gives_up([10, 20, 30, 40], others_commit_at=60),
+    ),
+    "a job's other call gives up": ("failed by an outage", job_whose_write_gives_up([10, 20, 30, 40], error="Corrupt")),
     "a cancelled job writes": (
         "write after cancel",
         [*attempt(1, 1), logged(2, jobs={"j": "cancelled"}), *job_write(3, 2)],
@@ -289,6 +306,7 @@ BAD = {
 }
 
 GOOD = {
+    "a job's write loses to others for its whole timeout": job_whose_write_gives_up([10, 20, 30, 40]),
     "a write that was given up on overtakes another process's": [
         *unknown("x", 1, process="p"),
         *saved("y", 1, 3, process="q"),
