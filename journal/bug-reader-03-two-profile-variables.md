@@ -8,7 +8,8 @@ Showed: With both set, `AWS_PROFILE=staging bucketlog put` wrote to production. 
 
 Cause: bucketlog followed botocore, whose order is the reverse of the CLI's.
 
-Fix: Either order would surprise someone, so two different names are refused.
+Fix: Either order would surprise someone, so two different names are refused. A tester, a model, found that a first
+fix missed reads whose keys were in variables (twice-03).
 
 Cost: A shell with both must unset one.
 

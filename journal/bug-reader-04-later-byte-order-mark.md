@@ -9,7 +9,8 @@ so `get` did not find it.
 
 Cause: Only a mark at the start of the stream is removed.
 
-Fix: A CSV row that starts with one is refused, as a line of JSON is. Removing it could change a quoted cell.
+Fix: A CSV row that starts with one is refused, as a line of JSON is. Removing it could change a quoted cell. A first fix
+also refused a mark inside quotes, as a tester, a model, found (twice-04).
 
 Cost: Joined files with marks must be imported apart. A file with a mark that is read as cp1252 still has it in its
 first name, like the rest of its misread text.

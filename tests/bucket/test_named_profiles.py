@@ -57,14 +57,15 @@ def test_a_server_is_named_by_its_address(config, variables, name, tmp_path):
     assert server_name({"HOME": str(tmp_path), "AWS_CONFIG_FILE": str(tmp_path / "config"), **variables}) == name
 
 
-def test_two_variables_that_name_different_profiles_are_refused(store, url, tmp_path, monkeypatch):
+@pytest.mark.parametrize("call", [lambda db: db.put("k", 1), lambda db: db.sync()], ids=["write", "read"])
+def test_two_variables_that_name_different_profiles_are_refused(call, store, url, tmp_path, monkeypatch):
     bucketlog.init(url, tmp_path)
     (tmp_path / "config").write_text("[profile live]\n[profile staging]\n")
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_DEFAULT_PROFILE", "live")
     monkeypatch.setenv("AWS_PROFILE", "staging")
-    with pytest.raises(bucketlog.InvalidInput, match="Unset one"), bucketlog.open(tmp_path) as db:
-        db.put("k", 1)
+    with pytest.raises(bucketlog.Error, match="Unset one"), bucketlog.open(tmp_path) as db:
+        call(db)
 
 
 def test_an_endpoint_that_is_named_is_never_ignored():

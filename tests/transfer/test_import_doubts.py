@@ -229,6 +229,8 @@ def test_a_key_may_be_the_name_of_a_column(tuning):
         (b",id,first,last\n0,1,Ann,Lee\n", b",id,last,first\n0,2,Kim,Bo\n"),
         (b"id,first,last,\n1,Ann,Lee,\n", b"id,last,first,\n2,Kim,Bo,\n"),
         (b"id,first,last\n1,Ann,Lee\n", b"ID,Last,First\n2,Kim,Bo\n"),
+        (b"id,t,T\n1,Ann,Lee\n", b"id,T,t\n2,Kim,Bo\n"),
+        (b"id,first,last\n1,Ann,Lee\n", b'id, "last", "first"\n2,Kim,Bo\n'),
     ],
 )
 def test_a_second_header_is_known_by_its_own_cells_in_any_case(first, second, tuning):
@@ -258,3 +260,8 @@ def test_a_stray_quote_puts_the_quotes_of_other_cells_in_doubt(text, delimiter, 
             imported(data, tuning, key="id")
     assert imported(data, tuning, key="id", quoting="none")["2"]["title"] == '"Heroes"'
     assert imported(data, tuning, key="id", quoting="double")["2"]["title"] == "Heroes"
+
+
+def test_a_byte_order_mark_inside_quotes_is_text(tuning):
+    data = 'text,id\n"\ufeffusing System;",a\n'.encode()
+    assert imported(data, tuning, key="id") == {"a": {"text": "\ufeffusing System;", "id": "a"}}

@@ -241,6 +241,7 @@ def _profile(environ: Mapping[str, str]) -> dict[str, str]:
 
 def _plain_profile(environ: Mapping[str, str]) -> dict[str, str] | None:
     """None if botocore might read a variable or a section's name otherwise."""
+    _profile_name(environ)  # botocore must not choose between two
     is_plain = all(re.fullmatch(r"[\w-]+( [\w@.+-]+)?", section) for section in read_file(environ, "config"))
     return _profile(environ) if is_plain and not any(name.startswith(_UNUSUAL_VARIABLES) for name in environ) else None
 

@@ -76,7 +76,9 @@ def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]
                     )
             if any(map(str.strip, cells)):
                 if cells[0][:1] == _BOM:
-                    raise BadLine(line, _LATE_MARK)
+                    raw_lines = raw_lines or chunk.data.split(b"\n")
+                    if not raw_lines[line - chunk.first_line].startswith(b'"'):
+                        raise BadLine(line, _LATE_MARK)
                 yield line, next_line, cells
             line = next_line
     except UnicodeDecodeError:
@@ -256,7 +258,7 @@ class CsvRows(Struct, frozen=True, tag=True):
     key: str
     prefix: str
     types: dict[str, str]
-    folded_header: list[str] = []  # its own cells, without case
+    header: list[str] = []  # its own cells, where `columns` has made-up names
     spare_cells: int = 0  # empty ones past the header's, with which every row ends
 
     @property
@@ -266,13 +268,13 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def parse(self, chunk: Chunk) -> Iterator[Pairs]:
         keys, values = [], []
-        header_cells = set(self.folded_header)
+        header_cells = {cell.casefold() for cell in self.header}
         for line, _, cells in _rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
-                if key.strip().casefold() in header_cells:
+                if key.strip('" ').casefold() in header_cells:
                     self._require_no_new_order(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
@@ -286,9 +288,12 @@ class CsvRows(Struct, frozen=True, tag=True):
         yield keys, values
 
     def _require_no_new_order(self, cells: list[str]) -> None:
-        names = [cell.strip().casefold() for cell in cells[: len(self.columns)]]
-        if names != self.folded_header and sorted(names) == sorted(self.folded_header):
-            raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
+        for spelling in str, str.casefold:  # two names may differ only by case
+            first, second = (
+                [spelling(it.strip('" ')) for it in row[: len(self.header)]] for row in (self.header, cells)
+            )
+            if first != second and sorted(first) == sorted(second):
+                raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
 
     def _by_name(self, cells: list[str]) -> dict[str, Any]:
         columns = self.columns
@@ -415,8 +420,7 @@ def _layout(header: _Header, key: str, options: Options) -> CsvRows:
     types = {header.column(name): type for name, type in options.types.items()}
     types = {column: type for column, type in types.items() if type != "text"}
     unnamed = [column for column, cell in zip(columns, header.cells, strict=True) if not cell]
-    folded = [cell.casefold() for cell in header.cells]
-    return CsvRows(header.dialect, columns, unnamed, key, options.prefix, types, folded)
+    return CsvRows(header.dialect, columns, unnamed, key, options.prefix, types, header.cells)
 
 
 def _shortened(chunks: Iterator[Chunk], most_lines: int) -> Iterator[Chunk]:
