@@ -548,3 +548,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [shift-01](bug-shift-01-stand-in-too-late-for-a-lock.md) | the stand-in is too late for a job's lock | partly fixed |
 | [shift-02](bug-shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | open |
 | [shift-03](bug-shift-03-stand-in-too-late-when-throttled.md) | on a throttled bucket the stand-in is too late, and jobs start again | fixed |
+| [ci-03](bug-ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
