@@ -32,11 +32,13 @@ Four more were real: [lead-26](bug-lead-26-import-revives-erased.md), [lead-27](
 Testers and fixers left these, from reading the code unless it says otherwise:
 
 - With no free file descriptors, a call that imports a module on first use may raise a raw `OSError`, and not `DiskError`.
-  There are about 160 such imports. Not run.
+  There are about 160 such imports. A tester's load met it in six calls.
 - In a tester's run on SeaweedFS with restarts of the server, two writes took 7 and 9 s. The cause is unknown.
 - The simulation's seed 704190 fails "failed by an outage" at c3f3903, and the checker is at fault. Only PUTs of `head` were held.
   A job's write with a timeout of 2 s gave up after 16 s of unbroken renewals, as [the manual](../docs/jobs.md#outages) allows.
-  `_check_endings` has no excuse for that, so another seed may do the same.
+  `_check_endings` excuses that only if the log took a commit meanwhile, so another seed may do the same.
+- In the simulation's seed 150, a large write 200 ms from the bucket got no turn for 13 s beside three like it, with proposals
+  that last 2 s. It was refused, and nothing was lost. Not tried on real processes.
 - Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
   block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
 - Taking a lease can last two timeouts while PUTs fail.
@@ -70,3 +72,5 @@ The last testers left these, all untried:
 - A script that exits right after `db.work` can lose an unclosed file's buffer, perhaps through the stand-in's daemon thread.
 - A claim that lands just before its deadline gets no protection as a late claim.
 - The stand-in's `_keep_jobs` uses the grants that it read before its wait, which lasts up to a quarter of the TTL.
+- `cancel_many` may let `DiskError` or `NotLive` out after a saved batch. `write_ids` keeps only a call's last 16 writes.
+- `upgrade` gives no spares to the unsealed rounds of an older release, so a `head` that is lost just then takes them along.
