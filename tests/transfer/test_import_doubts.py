@@ -265,3 +265,8 @@ def test_a_stray_quote_puts_the_quotes_of_other_cells_in_doubt(text, delimiter, 
 def test_a_byte_order_mark_inside_quotes_is_text(tuning):
     data = 'text,id\n"\ufeffusing System;",a\n'.encode()
     assert imported(data, tuning, key="id") == {"a": {"text": "\ufeffusing System;", "id": "a"}}
+
+
+def test_spare_delimiters_do_not_hide_a_stray_quote(tuning):
+    with pytest.raises(InvalidInput, match="--quoting none"):
+        imported(b'id,title\n1,12" single,\n2,"Heroes",\n', tuning, key="id")

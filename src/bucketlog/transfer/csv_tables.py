@@ -353,6 +353,7 @@ def read_header(
         layout, body = _with_style_of(Chunk(1, b"".join(chunk.data for chunk in held)), layout), chain(held, body)
         rows = _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
         may_be_unquoted = not (dialect.quoting or dialect.is_spaced or _has_quoted_cell(header_text.data, dialect))
+        dialect = replace(dialect, width=dialect.width + layout.spare_cells)
         return layout, _quoted_one_way(header_text, rows, dialect) if may_be_unquoted else rows
     if start.data:
         find_header(start)
