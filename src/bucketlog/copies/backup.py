@@ -27,9 +27,10 @@ from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
 from bucketlog.copies.unlisted import require_listed, shared_outputs
-from bucketlog.errors import Corrupt, Diverged, JoinRefused, Unavailable
+from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.jobs.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
+from bucketlog.maintenance.unfinished import uploads_among
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
@@ -38,6 +39,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
+from bucketlog.resets.erased import require_no_earlier_try
 from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
 from bucketlog.resets.standing import Standing, examine, leads_to, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
@@ -64,6 +66,7 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
             f"The backup holds commit {at.commit}, but not all of the jobs' output. {unread[0].problem}",
             advice="Try again. If the server has lost that object for good, delete it from the bucket.",
         )
+    copier.require_no_unfinished_recovery(head, Unfinished)
     return Backup(to.bucket.url, at.commit, at.lineage.hex(), oldest, *copier.sent, deleted)
 
 
@@ -183,6 +186,16 @@ class Copier:
             return len(doomed)
         return 0
 
+    def require_no_unfinished_recovery(self, head: Head, error: type[Error]) -> None:
+        """No pruning reaches its upload, which may be a running recovery's, or the last copy of some commits."""
+        if head.index.history_round and (lineages := uploads_among(self._listed.values(), head)):
+            folders = " and ".join(f"{names.LINEAGES}{lineage}/" for lineage in lineages)
+            raise error(
+                f"The store was only backed up to {self._to.bucket.url}, at commit {head.position.commit}. "
+                "An unfinished recovery has left records there, which may include erased values. "
+                f"Choose a new prefix. Or, if that recovery was given up, delete {folders} there."
+            )
+
     async def _reserve(self, reopens: bool) -> Standing:
         """A place that holds nothing but an earlier state of this store."""
         to, retry, deadline = self._to, Retry(self._to.env), Deadline(self._to.env, self._to.patience_s)
@@ -206,6 +219,8 @@ class Copier:
             raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")
         if found.head:
             await self._require_earlier_copy(found, found.head)
+        if not (is_tested or (found.head and found.head.position.commit)):
+            await require_no_earlier_try(to, found.forward, await self._checkout.head())
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)

@@ -207,6 +207,7 @@ class _Mover:
         try:
             if not (handover := await self._handover()):
                 await self._copier.prune(first := await self._copier.back_up(reopens=True))
+                self._copier.require_no_unfinished_recovery(first, Conflict)
                 await delete_left_behind(self._checkout, to, first)
                 posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
                 await to.delete(posts)  # that another tool copied

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, Missing, logger
 from bucketlog.checkout import Checkout, read_collected_rounds
-from bucketlog.errors import Corrupt, Diverged, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Lineage
@@ -79,6 +79,20 @@ async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Hea
             "To delete them, run `bucketlog gc --keep-history 0` after the move.",
             client.bucket.url,
         )
+
+
+async def require_no_earlier_try(client: BucketClient, forward: Forward | None, ours: Head) -> None:
+    """Pruning would spare what a backup or a move had copied here before the store was recovered, erased or not."""
+    if not (floor := recovered_at(ours)):
+        return
+    opened_at = forward.round + 1 if forward else -1  # an end mark is named like that round's spare
+    for key, round in (await _rounds_below(client, floor)).items():
+        if round > opened_at or (round == opened_at and "/segments/" not in key):
+            raise JoinRefused(
+                f"{client.bucket.url} holds an unfinished copy from before the store was recovered, which may have "
+                "erased values, so nothing was changed",
+                advice=f"Choose a new prefix. Or, if you need nothing that is there, delete {names.LINEAGES} there.",
+            )
 
 
 async def _rounds_below(client: BucketClient, floor: int, prefix: str = names.LINEAGES) -> dict[str, int]:
