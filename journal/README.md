@@ -549,3 +549,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [shift-02](bug-shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | open |
 | [shift-03](bug-shift-03-stand-in-too-late-when-throttled.md) | on a throttled bucket the stand-in is too late, and jobs start again | fixed |
 | [ci-03](bug-ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
+| [vault-01](bug-vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
+| [vault-02](bug-vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
+| [vault-03](bug-vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
