@@ -516,7 +516,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wraps-02](bug-wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
 | [ci-01](bug-ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
 | [owed-03](bug-owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
-| [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
+| [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | open |
 | [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
 | [vault-06](bug-vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
 | [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
@@ -552,3 +552,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [vault-01](bug-vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
 | [vault-02](bug-vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
 | [vault-03](bug-vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
+| [twice-02](bug-twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
+| [twice-05](bug-twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | open |

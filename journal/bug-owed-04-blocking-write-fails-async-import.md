@@ -1,19 +1,16 @@
 # owed-04: a blocking write from a coroutine makes an async import or rewind fail
 
-State: fixed
+State: open
 
 Found by: a tester, a model. It came with 0.2.1.
 
 Showed: While the swap of `await db.import_file(...)` was on its way, another coroutine made a blocking `put` in the same
-checkout. The import, which nobody had interrupted, raised `Unavailable`.
+checkout. The import, which nobody had interrupted, raised `Unavailable`. Nothing of it was written.
 
 Cause: A blocking write cancels the ids that its blocked loop has sent. An ordinary write is then sent again, but an
-import, a rewind or a move's turn was tried only once.
+import, a rewind or a move's turn is tried only once.
 
-Fix: They are sent again too, under a new id, which later writes leave alone. The log has cancelled the first id, so only
-one can land. One whose task is cancelled, or whose id `write_ids` has given out, is not sent again.
+Tried: Sending those again too. That caused twice-02, which is worse, and was undone. Sending them again only if the loop
+was blocked, not stopped, still undid a write from a signal's handler, or from a clean-up coroutine after Ctrl-C.
 
-Cost: None known. As after any lost race, the reset comes after the blocking write, so a rewind undoes it.
-
-Test: `test_a_reset_that_a_blocking_write_cancels_is_sent_again_unless_it_was_interrupted`, in
-`tests/writer/test_interruptions.py`.
+Test: `test_a_blocking_write_on_its_loop_does_not_fail_a_reset`, in `tests/known_issues/test_open_stopped_loops.py`.

@@ -9,6 +9,7 @@ from contextlib import nullcontext, suppress
 from random import Random
 
 import pytest
+from writer.held_swap import PLACES, value_after_ctrl_c
 
 import bucketlog
 from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio, write_ids
@@ -790,47 +791,7 @@ async def test_a_timeout_that_closes_a_database_does_not_name_another_tasks_gran
         await asyncio.gather(holding, return_exceptions=True)
 
 
-@pytest.mark.parametrize("ending", ["goes on", "cancelled", "named"])
+@pytest.mark.parametrize("place", PLACES)
 @pytest.mark.parametrize("kind", ["import", "rewind"])
-def test_a_reset_that_a_blocking_write_cancels_is_sent_again_unless_it_was_interrupted(
-    url, tmp_path, monkeypatch, kind, ending
-):
-    async def stop_as_it_is_sent(*arguments, swap=Replica.swap):
-        if asyncio.get_running_loop() is loop and stops:
-            loop.call_soon(stops.pop())
-            await asyncio.sleep(0)
-            await asyncio.sleep(0)
-        return await swap(*arguments)
-
-    async def main():
-        async with aio.open(tmp_path) as db:
-            return await (db.rewind(1) if kind == "rewind" else db.import_file(rows))
-
-    records = [("k", "reset"), *((n, Random(n).randbytes(10_000).hex()) for n in range(60))]  # too much for a commit
-    bucketlog.init(url, tmp_path)
-    (rows := tmp_path / "rows.jsonl").write_text(
-        "".join(f'{{"key": "{key}", "value": "{value}"}}\n' for key, value in records)
-    )
-    with asyncio.Runner() as runner, bucketlog.open(tmp_path, max_staleness=0) as blocking:
-        blocking.put("k", "reset")
-        blocking.put("k", "before")
-        loop, ids = runner.get_loop(), set()
-        stops = [lambda: signal.raise_signal(signal.SIGINT)] * (4 if ending == "goes on" else 1)
-        monkeypatch.setattr(Replica, "swap", stop_as_it_is_sent)
-        resetting = loop.create_task(main())
-        while not resetting.done():
-            try:
-                loop.run_until_complete(asyncio.wait([resetting]))
-            except KeyboardInterrupt as error:
-                ids |= {write.id for each in doubts._locking for write in each.writes}
-                assert ending != "named" or write_ids(error)
-                last_put = blocking.put("k", "meanwhile")
-                if ending == "cancelled":
-                    resetting.cancel()
-        value = blocking.get("k").value
-        resets = blocking.put("last", 1).commit - last_put.commit - 1
-        if ending == "goes on":
-            assert resetting.result() and len(ids) == 2  # a third would mean that it was cancelled again
-        else:
-            assert resetting.cancelled() if ending == "cancelled" else isinstance(resetting.exception(), Unavailable)
-        assert (value, resets) == (("reset", 1) if ending == "goes on" else ("meanwhile", 0))
+def test_a_reset_that_ctrl_c_left_on_a_loop_does_not_undo_a_later_write(url, tmp_path, monkeypatch, kind, place):
+    assert value_after_ctrl_c(url, tmp_path, monkeypatch, kind, place) == "later"

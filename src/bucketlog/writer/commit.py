@@ -241,7 +241,8 @@ class Committer:
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
             if isinstance(large, LargeWrite):
-                decision = await self._commit_prepared(request, fences, timeout_s, large)
+                await self._sleep_until(await self._announce(*large.download))
+                decision = await self._decide(Write(request, fences, self._replica.requests.count, large), timeout_s)
             else:
                 decision = await self._commit(request, fences, timeout_s, large)
         if decision.verdict > Verdict.EDITED:
@@ -260,20 +261,6 @@ class Committer:
 
     def _is_large(self, request: Request) -> bool:
         return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
-
-    async def _commit_prepared(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite
-    ) -> Decision:
-        """A cancelled id can never land, so the next try is like one after a lost race."""
-        await self._sleep_until(await self._announce(*large.download))
-        cancelled_id = b""
-        while True:
-            write = Write(request, fences, self._replica.requests.count, large)
-            write.cancelled_id = cancelled_id
-            decision = await self._decide(write, timeout_s)
-            if decision.verdict is not Verdict.CANCELLED or write.is_named:
-                return decision
-            cancelled_id = write.id
 
     async def _commit(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, untouched: Untouched | None
