@@ -241,21 +241,20 @@ async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
         assert "gc --keep-history 0" in report.finding
 
 
-@pytest.mark.parametrize("is_like_minio", [False, True])
-@pytest.mark.parametrize("is_reply_lost", [False, True])
+@pytest.mark.parametrize("is_ahead", [True, False])
 @virtual
-async def test_checkouts_that_followed_a_recovery_follow_a_second_with_no_write_between(is_like_minio, is_reply_lost):
+async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes(is_ahead):
     with World(tuning=ON_REQUEST) as world:
-        world.bucket.is_like_minio = is_like_minio
-        a, b = await idle(world, "a", "b")
+        a, undone, behind = await idle(world, "a", "undone", "behind")
         await a.db.put("first", 1)
-        await b.db.sync()
+        await behind.db.sync()
+        await asyncio.sleep(5)
+        head = world.bucket.read("head")
+        world.bucket.delete("head")
+        await recover_to(undone, None)
+        world.bucket.write("head", head)
+        await a.db.put("later", 1)
         await asyncio.sleep(5)
         world.bucket.delete("head")
-        if is_reply_lost:
-            world.bucket.inject("lost_reply", "PUT", "head", count=1)
-        first = await recover_to(a, None)
-        await a.db.sync()
-        world.bucket.delete("head")
-        assert (await recover_to(b, None)).from_commit == first.commit
-        assert (await a.db.get("first")).value == 1
+        await recover_to(a if is_ahead else behind, None)
+        assert (await behind.db.get("later")).value == 1

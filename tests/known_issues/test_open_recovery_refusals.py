@@ -67,3 +67,22 @@ async def test_an_unfinished_recovery_in_a_checkout_that_is_far_behind_does_not_
         with expect_no(Diverged, "add --discard here"):
             await recover_to(a, None)
         assert await joined_records(world) == expected
+
+
+@open_bug("vault-05")
+@pytest.mark.parametrize("is_like_minio", [False, True])
+@virtual
+async def test_checkouts_that_followed_a_recovery_follow_a_second_with_no_write_between(is_like_minio):
+    with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_like_minio = is_like_minio
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await a.db.put("first", 1)
+        await b.db.sync()
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        await a.db.sync()
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        with expect_no(Diverged):
+            await a.db.sync()

@@ -54,7 +54,6 @@ from bucketlog.resets.standing import (
     is_same_address,
     leads_to,
     replace_head,
-    spare_opening,
 )
 from bucketlog.snapshots.reports import Move
 from bucketlog.tasks import Progress, in_lanes, run_all
@@ -322,7 +321,9 @@ class _Mover:
         opened = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
-        await spare_opening(to, at, opened.frames[-1])
+        spare = names.spare_after(at)
+        with suppress(Unavailable):  # the next writer would
+            await to.create(spare, encode_segment(spare, at.store_id, opened.frames[-1:])[1])
 
     async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[Standing, Index]:
         """Copy the rest, and mark the heartbeats. However long it is paused, it replaces none after the opening."""

@@ -17,7 +17,7 @@ SPARED_S = 600.0  # the recovery of an older release would land all the same
 
 
 async def unfinished_recoveries(client: BucketClient, head: Head) -> tuple[list[Listed], bool]:
-    """Their objects, and whether some are spared for now. One that has later rounds may hold saved writes."""
+    """Their objects, and whether some are spared for now. One that has rounds did land, and may hold saved writes."""
     found = list(uploads_among(await client.whole_listing(names.LINEAGES), head).values())
     old = [entries for entries in found if client.time() - max(entry.modified for entry in entries) > SPARED_S]
     return [entry for entries in old for entry in entries], len(old) < len(found)
@@ -34,11 +34,5 @@ def uploads_among(listed: Iterable[Listed], head: Head) -> dict[str, list[Listed
     return {
         lineage: entries
         for lineage, entries in by_lineage.items()
-        if all(names.named_from(entry.key, above) for entry in entries) and not _has_later_rounds(entries)
+        if all(names.named_from(entry.key, above) and "/segments/" not in entry.key for entry in entries)
     }
-
-
-def _has_later_rounds(entries: list[Listed]) -> bool:
-    """Than the recovery's own, which comes just after its snapshot and holds no write."""
-    began = min((names.round_of(entry.key) or 0 for entry in entries if "/snapshots/" in entry.key), default=0)
-    return any("/segments/" in entry.key and names.round_of(entry.key) != began + 1 for entry in entries)

@@ -61,7 +61,6 @@ from bucketlog.resets.standing import (
     is_same_address,
     occupied,
     replace_head,
-    spare_opening,
     was_put_back,
 )
 from bucketlog.resets.strangers import require_no_strangers
@@ -290,10 +289,8 @@ class _Recovery:
                 if not self._is_elsewhere or self._predecessors.has_met_target:
                     await self._shut_out_late_round(client, mark)
                 write.note_sent(frame.round)
-                report, landed = await self._swap(found, kept, new_head, id)
+                report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
-            if landed.frames and landed.frames[0].follows(start):  # or writers have sealed it
-                await spare_opening(client, start, landed.frames[0])
             await mark_ends(client, held, found, mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
@@ -335,10 +332,7 @@ class _Recovery:
                     await client.delete([end])
             raise
 
-    async def _swap(
-        self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes
-    ) -> tuple[Recovery, Head]:
-        """With a `head` of the new lineage. Its tries may differ, so only that says which one landed."""
+    async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
         client, first = self._client, found
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
         is_hurried = False  # writers would replace `head` again during any other request
@@ -348,14 +342,14 @@ class _Recovery:
                 if is_hurried:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
-                return report, head
+                return report
             if found.head and self._left_out.commit is not None and retry.failures % _RACES_BEFORE_A_TURN:
                 await _ask_for_a_turn(client, found.head.position)
             await retry.pause(longest_s=_LONGEST_PAUSE_S)
             try:
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
-                    return report, found.head
+                    return report
                 if found.head and first.head and found.head.index.collected != first.head.index.collected:
                     await self._require_unhealthy(found.head)
                     raise Conflict("A collection may have deleted this recovery's snapshot. Run it again.")

@@ -1,19 +1,15 @@
 """What stands at a place: nothing, a store, a backup, a forwarding address or a damaged `head`."""
 
-from contextlib import suppress
-
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
-from bucketlog.errors import Corrupt, JoinRefused, Unavailable
+from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
-from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Forward, Home, forward_in, handover_in, is_end_mark
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.segments import encode_segment
 
 _MISSES_TO_BELIEVE = 4
 
@@ -95,13 +91,6 @@ async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool
     if isinstance(reply, Unknown):
         client.note_failure("replace head", reply)
     return isinstance(reply, Stored)
-
-
-async def spare_opening(client: BucketClient, before: Position, frame: Frame) -> None:
-    """For the round with which a move or a recovery has opened a place."""
-    key = names.spare_after(before)
-    with suppress(Unavailable):  # the next writer would
-        await client.create(key, encode_segment(key, before.store_id, [frame])[1])
 
 
 def forward_between(old: Bucket, new: Bucket, round: int) -> Forward:
