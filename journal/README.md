@@ -531,7 +531,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-07](bug-reader-07-feed-through-a-lost-commit.md) | a feed through a commit that a recovery left out ends as if complete | fixed |
 | [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
 | [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
-| [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | fixed |
+| [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | open |
 | [reader-06](bug-reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | open |
 | [scribe-01](bug-scribe-01-gc-step-taken-for-all.md) | `gc`, `job delete` and `leases --break` pass one step off as the whole call | fixed |
 | [scribe-03](bug-scribe-03-revert-goes-through-a-rewind.md) | a revert of several commits goes on through a rewind | fixed |
@@ -554,3 +554,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [vault-03](bug-vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
 | [twice-02](bug-twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
 | [twice-05](bug-twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | open |
+| [again-23](bug-again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
