@@ -111,6 +111,29 @@ async def main():
 
 asyncio.run(main())
 """
+# Its job `writer` blocks the loop with writes, while `locker` holds a lock.
+WRITING_LOOP = """
+import asyncio
+import bucketlog
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        async def writer(job):
+            with bucketlog.open() as blocking:
+                while True:
+                    blocking.put("k", 1)
+                    open("started", "w").close()
+
+        async def locker(job):
+            async with db.lease("x", ttl=3):
+                await db.jobs.submit("writer", "writer")
+                await asyncio.sleep(600)
+
+        jobs = {"writer": bucketlog.JobDefinition(function=writer, timeout=25, retries=1), "locker": locker}
+        await db.work(jobs, ttl=3, concurrency=2)
+
+asyncio.run(main())
+"""
 # Its loop runs late, and each renewal is slow but in time.
 SLOW_RUNNER = """
 import asyncio, time
@@ -295,16 +318,35 @@ def test_of_several_jobs_only_the_one_that_blocks_the_loop_is_timed_out(cli, tea
     assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
 
 
-def test_a_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_the_leases(cli, teammate, store):
-    os.mkfifo(cli.folder / "gate")
-    teammate.commit(submit=[{"name": name, "id": name} for name in ("victim", "culprit")])
-    cli.start(command=[sys.executable, "-c", CROWDED_LOOP, "itself"])
-    with open(cli.folder / "gate", "w"):  # the loop is blocked for as long as this is open
-        store.set_faults([Fault("outage")])
-        time.sleep(5)  # over the TTL
-        store.clear_faults()
-        assert outcomes(teammate.jobs.wait("culprit", PATIENCE_S)) == ["timeout"]
-    assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
+def lapse_leases(store, ttl_s):
+    store.set_faults([Fault("outage")])
+    time.sleep(ttl_s + 1)
+    store.clear_faults()
+
+
+def test_a_sole_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_its_lease(cli, teammate, store):
+    start_blocked(cli, teammate, "blocks_the_loop", timeout_s=8)
+    lapse_leases(store, ttl_s=6)
+    assert outcomes(teammate.jobs.wait("one", 45)) == ["timeout"]  # before ten TTLs are up
+
+
+def start_stuck(cli, teammate, store):
+    teammate.jobs.submit("locker", "locker")
+    cli.start(command=[sys.executable, "-c", WRITING_LOOP])
+    until((cli.folder / "started").exists)
+    lapse_leases(store, ttl_s=3)
+
+
+def test_a_job_whose_blocking_write_hangs_its_loop_after_an_outage_is_taken_over(cli, teammate, store):
+    start_stuck(cli, teammate, store)
+    define(cli, writer=script("true"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("writer", PATIENCE_S)) == ["lost", "done"]
+
+
+def test_a_stand_in_lets_go_of_a_lock_along_with_the_job_that_holds_it(cli, teammate, store):
+    start_stuck(cli, teammate, store)
+    cli("lock", "x", "-w", "100", "--", "true")
 
 
 def test_a_job_that_keeps_the_gil_past_its_timeout_times_out_and_its_retry_waits_for_it(cli, teammate):

@@ -29,19 +29,20 @@ async def main():
             pathlib.Path("ended").touch()
 
         async def neighbour(job):
-            await db.jobs.submit("blocker")
+            await db.jobs.submit("blocker", "blocker")
             await asyncio.sleep(300)
 
-        await db.work({"blocker": blocker, "neighbour": neighbour}, ttl=3, concurrency=2)
+        timed = bucketlog.JobDefinition(function=blocker, timeout=float(sys.argv[2]) or None)
+        await db.work({"blocker": timed, "neighbour": neighbour}, ttl=3, concurrency=2)
 
 asyncio.run(main())
 """
 
 
-def block_through_an_outage(cli, store, how):
+def block_through_an_outage(cli, store, how, timeout_s=0):
     with bucketlog.open(cli.folder) as db:
         db.jobs.submit("neighbour")
-    cli.start(command=[sys.executable, "-c", RUNNER, how])
+    cli.start(command=[sys.executable, "-c", RUNNER, how, str(timeout_s)])
     until((cli.folder / "started").exists)
     store.set_faults([Fault("outage")])
     time.sleep(4)  # over the TTL
@@ -54,6 +55,14 @@ def test_an_outage_costs_no_job_beside_one_that_blocks_the_loop_for_ten_ttls(cli
     (cli.folder / "bucketlog.toml").write_text('[jobs.neighbour]\ncommand = ["touch", "again"]\n')
     cli.start("work")
     expect(not comes_true(90, (cli.folder / "again").exists), "the job started again beside its first run")
+
+
+@open_bug("wraps-05", always_shows=False)
+def test_of_several_jobs_the_one_that_blocks_the_loop_is_timed_out_after_an_outage(cli, store):
+    block_through_an_outage(cli, store, "sleep", timeout_s=8)
+    with bucketlog.open(cli.folder) as db:
+        attempts = db.jobs.wait("blocker", 60).attempts
+    expect([attempt.outcome for attempt in attempts] == ["timeout"], "it was not timed out")
 
 
 @open_bug("wraps-05", always_shows=False)

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 from cli.shell import until
+from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
@@ -40,6 +41,22 @@ def keeps_the_gil(job):
 with bucketlog.open() as db:
     db.work({"job": keeps_the_gil})
 """
+TWIN_RUNNER = """
+import ctypes, pathlib, sys, time
+import bucketlog
+
+def locks(job):
+    with db.lease("x", ttl=9):
+        pathlib.Path("locks").touch()
+        time.sleep(300)
+
+def hogs(job):
+    pathlib.Path("hogs").touch()
+    ctypes.PyDLL(None).sleep(300)
+
+with bucketlog.open() as db:
+    db.work({sys.argv[1]: globals()[sys.argv[1]]}, ttl=3)
+"""
 
 
 @pytest.fixture
@@ -64,6 +81,19 @@ def test_a_call_that_keeps_the_gil_costs_a_job_no_lock_with_a_shorter_ttl(cli, d
     cli.start(command=[sys.executable, "-c", LOCKING_RUNNER])
     until((cli.folder / "started").exists)
     expect(cli.start("lock", "x", "-w", "30", "--", "true").wait() != 0, "another took the lock during the job's block")
+
+
+@open_bug("relief-03", always_shows=False)
+def test_a_stand_in_keeps_no_lock_of_a_dead_runner_that_had_the_same_process_id(cli, db):
+    def start(how):
+        db.jobs.submit(how)
+        runner = cli.start(command=[*in_namespaces("--pid", "--kill-child"), sys.executable, "-c", TWIN_RUNNER, how])
+        until((cli.folder / how).exists)
+        return runner
+
+    locker, _ = start("locks"), start("hogs")
+    locker.kill()
+    expect(cli.start("lock", "x", "-w", "50", "--", "true").wait() == 0, "the dead runner's lock was kept")
 
 
 @open_bug("job-11", always_shows=False)

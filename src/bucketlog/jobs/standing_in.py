@@ -3,10 +3,10 @@
 A runner is *starved* while its loop runs late and a job's renewal is overdue. The stand-in then *keeps* its jobs: it
 changes their heartbeats, so that nobody takes them over. That moves no deadline: the leases still lapse, and the runner
 takes new ones when it is back, as after an outage. A hang looks like a long call, so after `_PATIENCE_TTLS` it keeps
-only a sole callable, or one with a timeout that blocks the loop.
+only a sole callable.
 
-It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so while that is kept it
-blames only a sole callable, and only after those TTLs.
+It times out the callable that blocks the runner. Any thread may be the one that keeps the GIL, so of a starved runner
+that is only a sole callable, and only after those TTLs unless the GIL is seen to be free.
 """
 
 import asyncio
@@ -107,20 +107,20 @@ class StandingIn:
         self._tasks = {purpose: task for purpose, task in self._tasks.items() if not task.done()}
         self._note_if_late(now)
         self._is_starved = now - last.renewed_at > ttl_s / 2 and now - self._loop_late_at < ttl_s / 3
-        # Only the loop regains the leases that an outage has cost, so blocking it starves a runner too.
-        is_blamed = self._loop_blocked_s > ttl_s and last.suspect is not None and last.suspect.due_at is not None
-        if (alone := last.suspect if is_blamed or len(last.calling) == 1 else None) != self._kept_alone:
-            self._kept_alone, self._kept_alone_s = alone, 0.0
+        if (sole := last.suspect if len(last.calling) == 1 else None) != self._kept_alone:
+            self._kept_alone, self._kept_alone_s = sole, 0.0
         if self._is_starved:
             if now - self._starved_at > ttl_s:
                 self._starved_since = now
             self._starved_at = now
             is_patient = now - self._starved_since < _PATIENCE_TTLS * ttl_s
-            if is_patient or alone:
-                self._start(_KEEPING, self._keep_jobs, None if is_patient else alone)
+            if is_patient or sole:
+                self._start(_KEEPING, self._keep_jobs, None if is_patient else sole)
             # Time in which neither process could reach the bucket does not count towards a timeout.
             counted_until = min(now, last.renewed_at + self._kept_alone_s)
-            call, blocked_s = alone if is_blamed or not is_patient else None, self._kept_alone_s
+            # Only the loop regains the leases that an outage has cost, so blocking it starves a runner too.
+            is_blamed = self._loop_blocked_s > ttl_s or not is_patient
+            call, blocked_s = sole if is_blamed else None, self._kept_alone_s
         else:
             call, counted_until = last.suspect, now
             blocked_s = now - max(self._loop_heard_at, self._paused_at, self._starved_at)
