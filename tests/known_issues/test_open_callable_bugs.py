@@ -41,6 +41,19 @@ def keeps_the_gil(job):
 with bucketlog.open() as db:
     db.work({"job": keeps_the_gil})
 """
+WAITING_RUNNER = """
+import contextlib, os, pathlib
+import bucketlog
+
+def waits(job):
+    pathlib.Path("started").touch()
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+with bucketlog.open() as db:
+    db.work({"job": waits})
+"""
 TWIN_RUNNER = """
 import ctypes, pathlib, sys, time
 import bucketlog
@@ -94,6 +107,14 @@ def test_a_stand_in_keeps_no_lock_of_a_dead_runner_that_had_the_same_process_id(
     locker, _ = start("locks"), start("hogs")
     locker.kill()
     expect(cli.start("lock", "x", "-w", "50", "--", "true").wait() == 0, "the dead runner's lock was kept")
+
+
+@open_bug("relief-04", always_shows=False)
+def test_a_job_can_wait_for_all_children_of_a_runner_that_is_process_1(cli, db):
+    db.jobs.submit("job", "one")
+    cli.start(command=[*in_namespaces("--pid", "--kill-child"), sys.executable, "-c", WAITING_RUNNER])
+    until((cli.folder / "started").exists)
+    expect(db.jobs.wait("one", 20).state == "done", "it waits for the stand-in")
 
 
 @open_bug("job-11", always_shows=False)
