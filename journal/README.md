@@ -555,3 +555,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [twice-02](bug-twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
 | [twice-05](bug-twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | open |
 | [again-23](bug-again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
+| [relief-01](bug-relief-01-blocked-job-never-ends.md) | after an outage, an async job with a timeout and a retry stays running for good | fixed |
+| [relief-02](bug-relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |
+| [relief-03](bug-relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | open |
+| [relief-04](bug-relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | open |
