@@ -150,3 +150,46 @@ def test_a_script_that_ends_as_the_combiner_gives_up_the_role_and_may_still_writ
         assert process.stdout.read() == "False\n"
     with bucketlog.open(tmp_path / "theirs", max_staleness=0) as db:
         assert db.get("at exit").exists
+
+
+LEFT_TO_THE_END = """
+import contextlib, sys
+import bucketlog
+
+class Store:
+    def __init__(self):
+        self.db = bucketlog.open(sys.argv[1])
+    def __del__(self):
+        self.db.close()
+
+class Saver(Store):
+    def __del__(self):
+        with contextlib.suppress(bucketlog.Error):
+            self.db.put("too late", 1)
+
+def inside(block):
+    with block:
+        yield
+
+def events():
+    yield from db.watch(after=0)
+
+db = bucketlog.open(sys.argv[1])
+db.put("k", 1)
+"""
+LEFTOVERS = {
+    "closed by __del__": "left = Store()",
+    "written by __del__": "left = Saver()",
+    "database": "next(left := inside(db))",
+    "lease": "next(left := inside(db.lease('etl')))",
+    "feed": "next(left := events())",
+    "closing feed": "next(left := inside(contextlib.closing(db.watch())))",
+}
+
+
+@pytest.mark.parametrize("leftover", LEFTOVERS.values(), ids=LEFTOVERS)
+def test_a_script_ends_though_its_last_objects_call_the_database(url, tmp_path, leftover):
+    bucketlog.init(url, tmp_path)
+    command = [sys.executable, "-c", LEFT_TO_THE_END + leftover, tmp_path]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (0, "")

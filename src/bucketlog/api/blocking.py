@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import atexit
 import os
+import sys
 import weakref
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -77,7 +78,10 @@ class Stream(_Blocking, Iterator[T]):
             raise StopIteration
         return self._inner._take()
 
-    close = _blocking(AsyncStream.aclose)
+    @_documented_as(AsyncStream.aclose)
+    def close(self) -> None:
+        if not sys.is_finalizing():
+            self._thread.run(self._inner.aclose())
 
 
 class Watch(Stream[Event]):
@@ -249,7 +253,7 @@ class Database(Writes):
                 if self._inner._open_checkout:
                     self._thread.run(lease.goes_on_after(0))  # one that is only suspended is not lost
         except BaseException:
-            if granted and self._inner._open_checkout:
+            if granted and self._inner._open_checkout and not sys.is_finalizing():
                 self._thread.run(granted[0].abandon())
             raise
         else:

@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 import os
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
@@ -25,7 +26,10 @@ _SIGNAL_CHECK_S = 1.0
 
 
 class LoopThread:
-    """Runs the async API for blocking callers, and follows the log between their calls."""
+    """Runs the async API for blocking callers, and follows the log between their calls.
+
+    It never runs again once Python is finalizing, though a `__del__` or a suspended generator may still call in.
+    """
 
     def __init__(self) -> None:
         self.loop = asyncio.new_event_loop()
@@ -76,6 +80,8 @@ class LoopThread:
     def _start(self, call: "_Call", work: Awaitable[T]) -> None:
         try:
             self._require_other_thread()
+            if sys.is_finalizing():
+                raise Error(CLOSED)
             with self._starting:
                 if self._is_closed or self._ended.is_set():
                     raise Error(CLOSED)
@@ -87,7 +93,7 @@ class LoopThread:
 
     def close(self, last_work: Callable[[], Awaitable[None]] | None = None) -> None:
         """Any number of threads may call it. In a forked child there is nothing to close."""
-        if os.getpid() == self._pid:
+        if os.getpid() == self._pid and not sys.is_finalizing():
             self._require_other_thread()
             with self._closing:
                 try:
