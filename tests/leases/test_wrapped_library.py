@@ -180,3 +180,18 @@ def test_a_wrapped_method_shows_a_tracer_no_parameter_of_its_own(url, tmp_path):
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as db, db.lease("deploy"):
         assert inspect.getfullargspec(ThreadPoolExecutor.submit).kwonlyargs == []
+
+
+PLUG_IN = """
+import sys, threading
+import bucketlog
+source = "class Traced(threading.Thread):\\n    def start(self): super().start()\\nthreading.Thread = Traced"
+exec(source, {"__name__": "unregistered", "threading": threading})
+with bucketlog.open(sys.argv[1]) as db, db.lease("deploy"):
+    db.put("k", 1)
+"""
+
+
+def test_a_lease_is_taken_after_an_unregistered_module_has_replaced_threads(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    subprocess.run([sys.executable, "-c", PLUG_IN, tmp_path], check=True)

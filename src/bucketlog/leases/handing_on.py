@@ -78,7 +78,8 @@ def _wrap(owner: type, name: str, wrapper: Function) -> None:
         elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps, or a replacement
             setattr(owner, name, wrapped(method, wrapper))
             # That misses a tracer that was looked up earlier. What it calls has the module's globals.
-            for hidden in gc.get_referrers(vars(sys.modules[owner.__module__])):
+            module = sys.modules.get(owner.__module__)  # a plug-in may not be there
+            for hidden in gc.get_referrers(vars(module)) if module else ():
                 if _is_original(owner, name, hidden):
                     _wrap_in_place(hidden, wrapper)
         _wrapped.add((owner, name))
