@@ -273,6 +273,7 @@ async def test_an_unknown_step_is_not_taken_for_the_whole_revert(monkeypatch, ke
         with cut_off_after_a_swap(world, skip=step - 1), pytest.raises(raised) as stopped:
             await db.revert(mistake)
         assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
+        assert "bucketlog outcome" not in str(getattr(stopped.value, "__notes__", ""))
         await db.revert(mistake, skip_changed=True)
         assert await values(db) == {}
 

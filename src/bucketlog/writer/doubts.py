@@ -183,7 +183,7 @@ def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
             named.append(id)
             if write.decision:
                 error.add_note(f"A write was saved first, as commit {write.decision.commit}.")
-            else:
+            elif not isinstance(error, Unfinished):  # whose message says how to finish: an id settles only one step
                 error.add_note(f"A write may or may not be saved: `bucketlog outcome {id}` settles it.")
 
 
