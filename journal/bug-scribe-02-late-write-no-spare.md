@@ -9,12 +9,13 @@ forked child whose target had returned. With `head` and that checkout lost, `rec
 
 Cause: The process waited for its spares at two points of its exit, and these writes came later.
 
-Fix: Once its last wait has begun, each round waits for its own spare, for up to 5 s. That is not done as soon as the main
+Fix: Once its last wait has begun, each write waits for its own spare, for up to 5 s. That is not done as soon as the main
 thread ends, except in a child of `multiprocessing`, since other threads may go on for days.
 
 Cost: Such a write takes one request longer.
 
 Test: `test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare`, in `tests/replica/test_spares.py`.
 
-Limit: The end of `with multiprocessing.Pool()` kills its workers, which is loss-50. So is such a late write whose swap
-gets no reply.
+Limit: The end of `with multiprocessing.Pool()` kills its workers, which is loss-50.
+
+Later: dusk-02 and dusk-03.

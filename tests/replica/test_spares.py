@@ -438,3 +438,50 @@ def test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare(store, url, tm
     store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/", count=4)])
     subprocess.run([sys.executable, "-c", LATE + ending, tmp_path], check=True)
     assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
+
+
+def test_a_threads_last_write_has_a_spare_though_an_earlier_wait_at_exit_gave_up(store, url, tmp_path):
+    prefix = url.split("/", 3)[3]
+    bucketlog.init(url, tmp_path)
+    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
+    ending = """
+open_and(save)
+threading.Thread(target=lambda: (threading.main_thread().join(), save(), print(flush=True), input())).start()
+"""
+    command = [sys.executable, "-c", LATE + ending, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        refused = store.fired()[0]
+        while store.fired()[0] < refused + 2:  # the next try is then seconds away
+            assert process.poll() is None
+        store.clear_faults()
+        process.stdin.write(b"\n")
+    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
+
+
+@pytest.fixture
+def late_in_the_exit(world, monkeypatch):
+    world.bucket.is_like_minio = False
+    monkeypatch.setattr("bucketlog.replica.spares.is_too_late_to_hold_exit", lambda: True)
+
+
+@pytest.mark.usefixtures("late_in_the_exit")
+@virtual
+async def test_late_writes_are_saved_though_their_spare_outlasts_their_timeout_and_wait_only_once(world):
+    a = await world.start("a", follow=False, timeout=4)
+    world.bucket.inject("slow_down", "PUT", "lineages/")
+    began_at = asyncio.get_running_loop().time()
+    for n in range(3):
+        await a.run(a.db.put("saved", n))
+    assert asyncio.get_running_loop().time() - began_at < 10
+
+
+@pytest.mark.usefixtures("late_in_the_exit")
+@virtual
+async def test_a_late_write_whose_swap_has_no_reply_waits_for_its_spare(world):
+    [a] = await start(world, "a")
+    world.bucket.inject("lost_reply", "PUT", "head", count=1)
+    world.bucket.inject("slow_down", "PUT", "lineages/", count=3)
+    before = len(spares_in(world.bucket))
+    await a.run(a.db.put("saved", 1))
+    assert len(spares_in(world.bucket)) > before

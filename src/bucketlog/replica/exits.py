@@ -23,8 +23,10 @@ def is_too_late_to_hold_exit() -> bool:
 
 
 def hold_exit_for(upload: asyncio.Task[None], hurry: Callable[[], None]) -> None:
+    """Call it whenever the task is given more to upload, since a wait that has given up on it forgets it."""
+    if upload not in _uploads:
+        upload.add_done_callback(lambda _: _uploads.pop(upload, None))
     _uploads[upload] = hurry
-    upload.add_done_callback(lambda _: _uploads.pop(upload, None))
 
 
 def _wait_for_uploads(is_last: bool) -> None:

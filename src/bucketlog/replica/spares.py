@@ -30,6 +30,7 @@ _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 _UPLOAD_TRIES = 1200  # an hour or more
 _SLOWEST_BYTES_PER_S = 1000
 _HURRIED_PAUSE_S = 0.5
+_LOOK_S = 0.02
 
 
 class Unsecured(Unavailable):
@@ -45,7 +46,7 @@ class Spares:
         self._put_took_s = 0.0
         self._unspared: Head | None = None
         self._upload: asyncio.Task[None] | None = None
-        self._waited_for: asyncio.Task[None] | None = None
+        self._was_waited_for_in_vain = False  # since the last one was stored
         self._hurried, self._hurries_until = Signal(), -math.inf
         self._in_doubt: dict[bytes, Head] = {}  # by chain
 
@@ -64,10 +65,7 @@ class Spares:
     async def after_swap(self, head: Head, etag: str) -> None:
         """Raises `Unavailable` unless the round may be reported."""
         if not self._client.bucket.may_swap_twice:
-            self._upload_soon(head)
-            if is_too_late_to_hold_exit() and self._upload is not self._waited_for:  # once, however long it fails
-                await self._wait_for_upload()
-            return
+            return self._upload_soon(head)
         looking = asyncio.create_task(get_start(self._client, names.ANCHOR, _START_BYTES))
         try:
             await self._secure(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, is_own=True)
@@ -89,18 +87,26 @@ class Spares:
         if self.is_needed_for(frame):
             await self._secure(frame, lineage_before, etag, is_own=False)
 
+    async def wait_if_exit_will_not(self, round: int) -> None:
+        """For the caller of a write that is decided, so that neither its time limit nor other writes are involved."""
+        if not (upload := self._upload) or not is_too_late_to_hold_exit() or self._was_waited_for_in_vain:
+            return
+        self._hurry()
+        give_up_at = self._hurries_until
+        while not upload.done() and self._spared_through < round:  # later rounds may keep the task going
+            if self._client.env.now() >= give_up_at:
+                self._was_waited_for_in_vain = True
+                return
+            await asyncio.wait([upload], timeout=_LOOK_S)
+
     async def close(self) -> None:
         self._in_doubt.clear()
+        self._hurry()
         try:
-            await self._wait_for_upload()
+            if self._upload and not self._upload.done():
+                await asyncio.wait([self._upload], timeout=PARTING_WAIT_S)
         finally:
             await stop(self._upload)
-
-    async def _wait_for_upload(self) -> None:
-        self._hurry()
-        self._waited_for = self._upload
-        if self._upload and not self._upload.done():
-            await asyncio.wait([self._upload], timeout=PARTING_WAIT_S)
 
     def _hurry(self) -> None:
         self._hurries_until = self._client.env.now() + PARTING_WAIT_S
@@ -110,7 +116,7 @@ class Spares:
         self._unspared = head
         if self._upload is None or self._upload.done():
             self._upload = asyncio.create_task(self._upload_unspared())
-            hold_exit_for(self._upload, self._hurry)
+        hold_exit_for(self._upload, self._hurry)
 
     async def _upload_unspared(self) -> None:
         """With the unsealed rounds of other processes, which may have been killed before they could."""
@@ -127,7 +133,7 @@ class Spares:
                     longest_s = _HURRIED_PAUSE_S if self._client.env.now() < self._hurries_until else math.inf
                     await self._hurried.wait(min(longest_s, retry.next_pause_s()))
                 else:
-                    self._spared_through = at.round
+                    self._spared_through, self._was_waited_for_in_vain = at.round, False
                     retry.reset()
 
     async def _secure(self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool) -> None:

@@ -84,7 +84,9 @@ class Committer:
         """
         with naming_to_awaiters():
             async with in_callers_order(self._client, self._doubts.checkout_folder, timeout_s):
-                return await self._commit_through_outages(request, fences, timeout_s, large)
+                decision = await self._commit_through_outages(request, fences, timeout_s, large)
+            await self._replica.spares.wait_if_exit_will_not(decision.round)
+            return decision
 
     async def _commit_through_outages(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
