@@ -559,3 +559,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [relief-02](bug-relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |
 | [relief-03](bug-relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | open |
 | [relief-04](bug-relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | open |
+| [dusk-01](bug-dusk-01-process-never-exits.md) | a script that closes its database in `__del__` or in a suspended generator never exits | fixed |
+| [dusk-02](bug-dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
+| [dusk-03](bug-dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
+| [dusk-04](bug-dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
