@@ -5,14 +5,17 @@ State: fixed
 Found by: CI, at the simulation's seed 150, once other fixes had changed its course.
 
 Showed: "failed by an outage". A job's large write, with a timeout of 5 s, was refused after 13 s. No fault was striking. Its
-lease was renewed throughout, and three other writers, 200 ms from the bucket, won each race.
+lease was renewed throughout. It waited 7 s for a turn, and then lost three races to writers that were 200 ms from the bucket.
 
 Cause: The checker. It took any `Unavailable` in a job for an outage's doing, though [the manual](../docs/jobs.md#outages)
 lets a call give up once the bucket has worked for its whole timeout.
 
-Fix: The checker excuses a refused write only if, during that call, renewals went on unbroken for longer than its timeout
-and the log took a commit. The seed, workload and limits are unchanged. The product is too: why that write got no turn in
-13 s is among the [leads](leads.md).
+Fix: The checker excuses one case. The job's lease never lapsed, and its runner had no trouble. Its write was sent, was beaten
+by a commit, and was still being sent in its last timeout. Renewals were unbroken for longer than that timeout. The seed,
+workload and limits are unchanged. So is the product: why that write took so long is among the [leads](leads.md).
 
-Test: Five cases of `job_whose_write_gives_up` in `tests/lab/checker/test_history_checker.py`. The planted bug of this rule is
-still caught.
+Failed attempt: The first excuse asked only for renewals and a commit. A tester, a model, planted two bugs in which a job's
+write is never sent, and showed that it hid them.
+
+Test: The cases of `job_whose_write_gives_up` in `tests/lab/checker/test_history_checker.py`, and the planted bug
+`a_jobs_writes_stick_after_an_outage`.

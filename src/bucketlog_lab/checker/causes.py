@@ -4,7 +4,18 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
-from bucketlog_lab.checker.events import Failed, Leapt, Logged, Raised, Renewed, Started, Stopped, Troubled
+from bucketlog_lab.checker.events import (
+    Failed,
+    Leapt,
+    Logged,
+    Offered,
+    Raised,
+    Renewed,
+    Reply,
+    Started,
+    Stopped,
+    Troubled,
+)
 from bucketlog_lab.checker.history import History
 from bucketlog_lab.checker.jobs import Jobs
 
@@ -32,7 +43,7 @@ def _check_endings(history: History, jobs: Jobs, causes: "_Causes") -> None:
         errors = [each.error for each in history.all(Raised) if started and each.generation == started.generation]
         if started is None or not errors:
             history.fail("job spent", f"job {job} failed in commit {failure.commit}, though its code did not")
-        elif {"Unavailable", "OutcomeUnknown"} & set(errors) and not causes.had_its_whole_timeout(started):
+        elif {"Unavailable", "OutcomeUnknown"} & set(errors) and not causes.only_lost_races(started):
             history.fail("failed by an outage", f"job {job} failed in commit {failure.commit}, with {errors}")
         elif errors == ["LeaseLost"] and not causes.may_have_borrowed_a_lost_lease(started, failure.at):
             history.fail("job spent", f"job {job} failed for want of a lease, though its runner was sound")
@@ -71,26 +82,31 @@ class _Causes:
         is_handed_back = bool(closing and closing.author == runner) or self._gave_up_work(runner, since)
         return (has_lapsed or is_handed_back) and self._was_troubled(runner, since, until)
 
-    def had_its_whole_timeout(self, started: Started) -> bool:
-        """Whether the job's last write was refused only after renewals and commits had gone on for longer than that."""
+    def only_lost_races(self, started: Started) -> bool:
+        """Whether no outage touched the attempt, and others' commits beat its write again and again for its timeout."""
         history = self._history
         raised = next(each for each in history.all(Raised) if each.generation == started.generation)
-        sent_at = [
-            sent.at
-            for sent in history.sent.values()
-            if (sent.lease, sent.generation) == (started.lease, started.generation)
-            if any((it.error, it.at) == ("Unavailable", raised.at) for it in history.replies.get(sent.id, ()))
-        ]
-        if not (sent_at and raised.timeout_s):
+        refused = {each.id for each in history.all(Reply) if (each.error, each.at) == ("Unavailable", raised.at)}
+        sent = next((it for it in history.all(Sent) if it.id in refused and it.generation == started.generation), None)
+        offers = [each.at for each in history.all(Offered) if sent and each.id == sent.id]
+        if not (sent and offers and raised.timeout_s) or self._was_troubled(started.process, started.at, raised.at):
             return False
-        renewals = [it for it in self._renewals[started.process, started.lease] if max(sent_at) <= it.at <= raised.at]
+        renewals = [
+            each
+            for each in self._renewals[started.process, started.lease]
+            if each.generation == started.generation and each.at <= raised.at
+        ]
+        ends = [*(each.at for each in renewals[1:]), raised.at]
+        if not renewals or any(end - each.at >= each.lasts_s for each, end in zip(renewals, ends, strict=True)):
+            return False
         since = math.inf
-        for earlier, later in pairwise(sorted(renewals, key=lambda each: each.at)):
+        for earlier, later in pairwise(each for each in renewals if each.at >= sent.at):
             unseen_s = earlier.lasts_s / 2  # a longer gap may hide an outage
             since = min(since, earlier.at) if later.at - earlier.at <= unseen_s else later.at
-            is_long = later.at - since >= raised.timeout_s + unseen_s
-            if is_long and any(since < entry.at < later.at for entry in history.log.values()):
-                return True
+            if later.at - since >= raised.timeout_s + unseen_s:
+                commits = [entry.at for entry in history.log.values()]
+                was_beaten = any(offers[0] < at < offers[-1] for at in commits)
+                return was_beaten and offers[-1] > raised.at - raised.timeout_s
         return False
 
     def may_have_borrowed_a_lost_lease(self, started: Started, until: float) -> bool:

@@ -130,6 +130,12 @@ class Renewed(_Event):
     lasts_s: float
 
 
+class Offered(_Event):
+    """The write left for the log, in a post or a swap."""
+
+    id: str
+
+
 class Raised(_Event):
     """The code of the job that started under that grant raised an exception."""
 
@@ -210,7 +216,7 @@ class Calm(_Event):
 
 
 _Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Stopped | Renewed | Raised | Held | JobEnded
-Event = _Answer | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
+Event = _Answer | Offered | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
 
 _decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

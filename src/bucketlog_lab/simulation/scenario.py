@@ -19,6 +19,7 @@ from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog.writer import timing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
+from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
 from bucketlog_lab.simulation import holding, pipelines, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -59,6 +60,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **
         _without_cycle_collection(),
         World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
+        recording_offers(stage.events.append, true_time),
     ):
         crowds = mock.patch.multiple(
             timing,

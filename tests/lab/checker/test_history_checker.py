@@ -15,6 +15,7 @@ from bucketlog_lab.checker.events import (
     JobEnded,
     Leapt,
     Logged,
+    Offered,
     Raised,
     Read,
     Renewed,
@@ -90,11 +91,13 @@ def renewed(at):
     return Renewed(at=at, process="a", lease="job/j", generation=1, lasts_s=29)
 
 
-def job_whose_write_gives_up(renewals, others_commit_at=20, error="Unavailable", timeout_s=10):
+def job_whose_write_gives_up(
+    renewals=(1, 10, 20, 30, 40), offers=(6, 45), commit_at=20, error="Unavailable", timeout_s=10
+):
     write = [Sent(at=5, id="x", lease="job/j", generation=1), Reply(at=50, id="x", status="refused", error=error)]
     raised = Raised(at=50, generation=1, error="Unavailable", timeout_s=timeout_s)
-    log = [logged(2, at=others_commit_at), logged(3, jobs={"j": "failed"})]
-    return [*attempt(1, 1), *write, *map(renewed, renewals), raised, *log]
+    log = [logged(2, at=commit_at), logged(3, jobs={"j": "failed"})]
+    return [*attempt(1, 1), *write, *map(renewed, renewals), *(Offered(at=at, id="x") for at in offers), raised, *log]
 
 
 EXPIRED = [*attempt(1, 1), logged(2, closed=["job/j"])]
@@ -174,16 +177,23 @@ BAD = {
         "failed by an outage",
         [*attempt(1, 1), Raised(at=2, generation=1, error="Unavailable"), logged(2, jobs={"j": "failed"})],
     ),
-    "a job's write gives up too soon": (
+    "a job's write gives up too soon": ("failed by an outage", job_whose_write_gives_up(timeout_s=20)),
+    "a job's write counts a gap in renewals": ("failed by an outage", job_whose_write_gives_up([1, 6, 16, 36, 46])),
+    "a job's write gives up after its lease lapsed": (
         "failed by an outage",
-        job_whose_write_gives_up([10, 20, 30, 40], timeout_s=20),
+        job_whose_write_gives_up([-30, 10, 20, 30, 40]),
     ),
-    "a job's write counts a gap in renewals": ("failed by an outage", job_whose_write_gives_up([6, 16, 36, 46])),
     "a job's write gives up while the log stands still": (
         "failed by an outage",
-        job_whose_write_gives_up([10, 20, 30, 40], others_commit_at=60),
+        job_whose_write_gives_up(commit_at=60),
     ),
-    "a job's other call gives up": ("failed by an outage", job_whose_write_gives_up([10, 20, 30, 40], error="Corrupt")),
+    "a job's write is never sent": ("failed by an outage", job_whose_write_gives_up(offers=[])),
+    "a job's write is no longer sent": ("failed by an outage", job_whose_write_gives_up(offers=[6, 25])),
+    "a troubled job's write gives up": (
+        "failed by an outage",
+        [*job_whose_write_gives_up(), Troubled(began=2, at=3, process="a")],
+    ),
+    "a job's other call gives up": ("failed by an outage", job_whose_write_gives_up(error="Corrupt")),
     "a cancelled job writes": (
         "write after cancel",
         [*attempt(1, 1), logged(2, jobs={"j": "cancelled"}), *job_write(3, 2)],
@@ -306,7 +316,7 @@ BAD = {
 }
 
 GOOD = {
-    "a job's write loses to others for its whole timeout": job_whose_write_gives_up([10, 20, 30, 40]),
+    "a job's write loses to others for its whole timeout": job_whose_write_gives_up(),
     "a write that was given up on overtakes another process's": [
         *unknown("x", 1, process="p"),
         *saved("y", 1, 3, process="q"),

@@ -19,7 +19,7 @@ from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
-from bucketlog.job_clock import Winding
+from bucketlog.job_clock import Winding, current_clock
 from bucketlog.jobs import cron, holds, keys, ledger
 from bucketlog.jobs import manage as management
 from bucketlog.jobs import submit as submissions
@@ -61,6 +61,7 @@ from bucketlog.resets import recovery
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.standing import examine
 from bucketlog.writer import doubts
+from bucketlog.writer.commit import Committer
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeCommit
 from bucketlog.writer.listener import Listener
@@ -180,6 +181,17 @@ async def an_outage_ends_the_attempt(regain, custody):
 @plant(Winding, "proven_s", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
 def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, winding, since, now):
     return now - since
+
+
+@plant(Committer, "_commit_in_line", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
+async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences, timeout_s, large):
+    env = committer._env
+    if fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
+        left_s = env.patience(timeout_s)
+        while left_s():
+            await asyncio.sleep(left_s())
+        raise Unavailable("It was never sent.")
+    return await commit(committer, request, fences, timeout_s, large)
 
 
 @plant(

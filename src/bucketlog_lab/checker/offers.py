@@ -1,0 +1,22 @@
+"""Records each time that a write under a lease leaves for the log, to tell one that lost from one that stuck."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from unittest import mock
+
+from bucketlog.writer.pending import Write
+from bucketlog_lab.checker.events import Offered
+from bucketlog_lab.checker.recorder import Sink
+
+
+@contextmanager
+def recording_offers(sink: Sink, now: Callable[[], float]) -> Iterator[None]:
+    real = Write.note_sent
+
+    def note_sent(write: Write, through: int) -> Callable[[], None]:
+        if write.request and write.fences:
+            sink(Offered(at=now(), id=write.request.message))
+        return real(write, through)
+
+    with mock.patch.object(Write, "note_sent", note_sent):
+        yield
