@@ -12,6 +12,7 @@ from bucketlog_lab.checker.events import (
     Raised,
     Renewed,
     Reply,
+    Sent,
     Started,
     Stopped,
     Troubled,
