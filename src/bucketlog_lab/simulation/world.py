@@ -21,6 +21,7 @@ from bucketlog_lab.simulation.loop import Process, running_loop, true_time
 T = TypeVar("T")
 
 _AMPLE_BYTES = 1 << 40
+_flock = fcntl.flock  # the real one, which each world replaces
 _MEMORY_FOLDER = Path("/dev/shm")
 
 
@@ -147,7 +148,6 @@ class World:
         self.machines: dict[str, Machine] = {}
         self._cleanup = ExitStack()
         self._lockers: dict[int, Process] = {}  # by file descriptor
-        self._flock = fcntl.flock
         self.on_disk_write: Callable[[], None] | None = None  # called between the steps of a write to a checkout
 
     def __enter__(self) -> Self:
@@ -156,11 +156,13 @@ class World:
         self.folder = Path(self._cleanup.enter_context(folder))
         self._cleanup.enter_context(mock.patch.object(fcntl, "flock", self._lock_until_crash))
         self._cleanup.enter_context(mock.patch.object(os, "fsync", self._in_place_of_fsync))
+        with suppress(RuntimeError):  # in order of entry, so that an inner world's patches are undone first
+            running_loop().after_close.append(self._cleanup.close)
         return self
 
     def __exit__(self, *_: object) -> None:
         try:
-            running_loop().after_close.append(self._cleanup.close)  # the tasks that are left still need their folders
+            running_loop()  # the tasks that it has left still need their folders
         except RuntimeError:
             self._cleanup.close()
 
@@ -182,7 +184,7 @@ class World:
             self.on_disk_write()
 
     def _lock_until_crash(self, descriptor: int, operation: int) -> None:
-        self._flock(descriptor, operation)
+        _flock(descriptor, operation)
         with suppress(RuntimeError):
             self._lockers[descriptor] = process = running_loop().current
             process.on_crash.append(partial(self._unlock, descriptor, process))
@@ -190,4 +192,4 @@ class World:
     def _unlock(self, descriptor: int, process: Process) -> None:
         if self._lockers[descriptor] is process:
             with suppress(OSError):
-                self._flock(descriptor, fcntl.LOCK_UN)
+                _flock(descriptor, fcntl.LOCK_UN)

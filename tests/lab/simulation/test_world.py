@@ -1,4 +1,6 @@
 import asyncio
+import fcntl
+import os
 
 import pytest
 
@@ -47,3 +49,14 @@ async def test_a_crash_frees_file_locks():
         assert try_lock(path) is None
         node.crash()
         assert try_lock(path) is not None
+
+
+def test_worlds_inside_each_other_leave_no_patch_behind():
+    @virtual
+    async def nested():
+        with World(), World(1):
+            pass
+
+    real = fcntl.flock, os.fsync
+    nested()
+    assert (fcntl.flock, os.fsync) == real
