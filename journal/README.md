@@ -563,3 +563,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dusk-02](bug-dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
 | [dusk-03](bug-dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
 | [dusk-04](bug-dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
+| [ci-04](bug-ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
