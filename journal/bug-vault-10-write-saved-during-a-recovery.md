@@ -14,7 +14,7 @@ Fix: The recovery takes that name before it opens the store. If a round has come
 and says to run it again, which keeps that write. If the mark comes first, the write is not called saved. A writer keeps
 a late spare whose commit a recovery jumped over, while the history begins with a recovery.
 
-Cost: One request, and sometimes a second run. A recovery that finds `head` back takes its mark away. If it is killed
-after the mark, and `head` is then put back by hand, the next write stops the store for `recover`.
+Cost: One request, and sometimes a second run. A recovery that finds `head` back takes its mark away. The mark caused
+again-21, again-22 and again-25.
 
 Test: `tests/copies/test_late_spares.py`.

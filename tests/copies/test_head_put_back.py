@@ -125,3 +125,23 @@ async def test_a_place_that_the_store_has_left_is_not_moved_or_recovered_again(w
     with pytest.raises(Conflict, match=NEW):
         await b.run(b.db.move(THIRD))
     assert open_places(world) == [NEW]
+
+
+async def swapped_by_a_killed_writer(world):
+    """The `head` that was put back ends in a rival of a saved round."""
+    b = await put_back_over_saved_writes(world)
+    spare = world.bucket.inject("hold", "PUT", "lineages/", client="b", when=lambda key: "/segments/" in key)
+    b.spawn(b.db.put("rival", 1))
+    await spare.reached()
+    b.crash()
+    world.bucket.heal()
+    return await world.start("b", follow=False)
+
+
+@virtual
+async def test_a_move_does_not_take_a_rival_round_for_the_log(world):
+    b = await swapped_by_a_killed_writer(world)
+    with pytest.raises(Unavailable, match="bucketlog recover"):
+        await b.run(b.db.move(NEW))
+    await recover_to(await world.start("a", follow=False), NEW, discard=True)
+    assert set(await records((await start_at(world, "c", NEW)).db)) == {"first", "saved", "saved too"}

@@ -5,11 +5,11 @@ import asyncio
 import pytest
 from copies.test_erasure_after_recovery import holding
 from maintenance.test_erasure import SECRET
-from places import HOME, NEW, recover_to, start_at
+from places import HOME, NEW, open_places, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import records
 
-from bucketlog import Conflict, OutcomeUnknown
+from bucketlog import Conflict, NotLive, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -92,3 +92,87 @@ async def test_a_recovery_that_finds_the_store_healthy_after_all_does_not_stop_i
         with pytest.raises(Conflict, match="healthy"):
             await recovering
         await a.db.put("later", 1)
+
+
+@virtual
+async def test_a_recovery_that_loses_to_a_move_does_not_stop_the_store():
+    with World() as world:
+        world.bucket.is_like_minio = (new := world.bucket.place(NEW)).is_like_minio = True
+        a, b = await idle(world, "a", "b")
+        await a.db.put("first", 1)
+        opening = new.inject("hold", "PUT", "head", client="a", when=lambda _: HOME not in open_places(world))
+        moving = a.spawn(a.db.move(NEW))
+        await opening.reached()
+        swap = new.inject("hold", "PUT", "head", client="b")
+        recovering = asyncio.ensure_future(recover_to(b, NEW))
+        await swap.reached()
+        new.heal(opening)
+        await moving
+        new.heal(swap)
+        with pytest.raises(Conflict):
+            await recovering
+        await (await start_at(world, "c", NEW)).db.put("later", 1)
+
+
+@virtual
+async def test_a_recovery_that_loses_to_one_further_ahead_does_not_stop_the_store():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        a, b = await idle(world, "a", "b")
+        await b.db.put("first", 1)
+        await asyncio.sleep(5)
+        await a.db.put("second", 1)
+        world.bucket.objects.clear()
+        swaps, recoveries = [], []
+        for name, node in ("a", a), ("b", b):
+            swaps.append(world.bucket.inject("hold", "PUT", "head", client=name))
+            recoveries.append(asyncio.ensure_future(recover_to(node, None)))
+            await swaps[-1].reached()
+        world.bucket.heal(swaps[0])
+        await recoveries[0]
+        world.bucket.heal(swaps[1])
+        with pytest.raises(Conflict):
+            await recoveries[1]
+        await a.db.put("later", 1)
+
+
+@virtual
+async def test_a_second_try_shuts_a_late_write_out_of_the_place_that_the_first_closed():
+    with World() as world:
+        world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
+        _, b, writing, spare = await lose_head_during_a_write(world)
+        marks = world.bucket.inject("slow_down", "PUT", "lineages/", client="b", when=lambda key: "/segments/" in key)
+        with pytest.raises(Unavailable):
+            await recover_to(b, NEW, timeout=2)
+        world.bucket.heal(marks)
+        await recover_to(b, NEW)
+        world.bucket.heal(spare)
+        with pytest.raises(OutcomeUnknown):
+            await writing
+
+
+async def put_back_after_an_interrupted_recovery(world):
+    world.bucket.is_like_minio = True
+    [a] = await idle(world, "a")
+    await a.db.put("first", 1)
+    head = world.bucket.read("head")
+    world.bucket.delete("head")
+    world.bucket.inject("internal", "PUT", "head")
+    with pytest.raises(OutcomeUnknown):
+        await recover_to(a, None, timeout=3)
+    world.bucket.heal()
+    world.bucket.write("head", head)
+    return a
+
+
+@virtual
+async def test_a_store_that_its_next_write_would_stop_is_not_called_healthy():
+    with World() as world:
+        a = await put_back_after_an_interrupted_recovery(world)
+        with pytest.raises(NotLive, match="Try any write"):
+            await recover_to(a, None)
+        with pytest.raises(OutcomeUnknown):
+            await a.db.put("failed", 1)
+        await recover_to(a, None)
+        await a.db.put("later", 1)
+        assert set(await records(a.db)) >= {"first", "later"}

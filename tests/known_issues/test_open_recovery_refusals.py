@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 from copies.places import recover_to
+from copies.test_head_put_back import swapped_by_a_killed_writer
+from copies.test_late_spares import put_back_after_an_interrupted_recovery
 from open_bugs import expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
-from bucketlog import Diverged, OutcomeUnknown
+from bucketlog import Conflict, Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -86,3 +88,22 @@ async def test_checkouts_that_followed_a_recovery_follow_a_second_with_no_write_
         await recover_to(b, None)
         with expect_no(Diverged):
             await a.db.sync()
+
+
+@open_bug("again-22")
+@virtual
+async def test_the_newest_head_takes_writes_if_it_is_put_back_after_an_interrupted_recovery():
+    with World() as world:
+        a = await put_back_after_an_interrupted_recovery(world)
+        with expect_no(OutcomeUnknown):
+            await a.db.put("later", 1)
+
+
+@open_bug("again-26")
+@virtual
+async def test_a_head_that_ends_in_a_rival_round_is_not_called_healthy():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        b = await swapped_by_a_killed_writer(world)
+        with expect_no(Conflict, "healthy"):
+            await recover_to(b, None, dry_run=True)

@@ -269,6 +269,7 @@ class _Mover:
             elif not is_own_turn and await has_spare_after(old, head.position):
                 lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
+                await checkout.secure(head, etag)
                 for fence in fences:
                     fence.check()
                     if version_of(view, fence.key) != fence.generation:

@@ -32,7 +32,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import Home, backup_head, is_end_mark, stop_notice
+from bucketlog.protocol.places import Handover, Home, backup_head, closed_head, is_end_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -61,6 +61,7 @@ from bucketlog.resets.standing import (
     is_same_address,
     occupied,
     replace_head,
+    stop_notice_after,
     was_put_back,
 )
 from bucketlog.resets.strangers import require_no_strangers
@@ -129,6 +130,7 @@ class _Recovery:
         self._is_elsewhere = to is not None
         self._predecessors = Predecessors(checkout, origin, to or origin)
         self._to_close: list[Place] = []
+        self._closed: list[Place] = []
         self._salvage = Salvage(checkout, discard)
         self._began_at = checkout.position
         self._left_out = LeftOut(checkout, self._salvage.ancestry)
@@ -138,6 +140,8 @@ class _Recovery:
         self._was_old_format = not ((status := checkout.status()) and status.origins)
         self._history_round = status.history_round if status else 0
         self._is_erasing = False  # the copy that it replaces
+        self._moved_at = -1  # the last round before a move to the new place
+        self._mark = b""  # its own end mark
         self._spared_below = 0  # what an earlier recovery left in that copy
 
     async def survey_here(self) -> Standing:
@@ -190,13 +194,14 @@ class _Recovery:
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
         await earlier.visit(target)
+        self._moved_at = target.awaited_after
         if not (found.store_id or earlier.has_met_target):
             await require_no_strangers(to)
             if not force and (found.replaces != CREATE or await has_remains(to)):
                 raise occupied(to.bucket, "the remains of a store")
         sources = []
         for place in *earlier.places, target:
-            with suppress(Conflict) if force and place is not target else nullcontext():
+            with suppress(Conflict, NotLive) if force and place is not target else nullcontext():
                 if place.found.head and place.is_live:
                     await self._go_to(place)
                     await self._require_unhealthy(place.found.head)
@@ -214,6 +219,7 @@ class _Recovery:
             self._require_not_left(sources)
         await self._client.move_to(to.bucket)
         self._to_close = [] if force else earlier.to_close
+        self._closed = [] if force else [place for place in earlier.places if not place.must_be_closed]
         self._findings.append(f"The store starts again at {to.bucket.url}.")
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
         if target.copy_of and found.head:
@@ -276,22 +282,27 @@ class _Recovery:
             recent = []
         await self._take_outputs()
         write, [frame] = WriteState(), new_head().frames
-        write.id, mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
+        write.id, self._mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
         with naming_writes(write):
-            async with self._withdrawn_if_refused(uploaded, mark):
+            async with self._withdrawn_if_refused(uploaded):
                 kept = await self._before_replacing(client, found, found)
                 for fence in fences:  # no log is left to judge them
                     fence.check()
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
                     await self._predecessors.close(earlier, held, start.round, self._before_replacing)
                     async with aclosing(earlier.client()) as old:
-                        await self._shut_out_late_round(old, mark)
+                        await self._shut_out_late_round(old, self._mark)
+                for earlier in self._closed:
+                    # An earlier try closed it, and may have got no further.
+                    if (forward := earlier.found.forward) and forward.round >= held.round + RECOVERY_GAP:
+                        async with aclosing(earlier.client()) as old:
+                            await self._shut_out_late_round(old, closed_head(held.store_id, forward, Handover()))
                 if not self._is_elsewhere or self._predecessors.has_met_target:
-                    await self._shut_out_late_round(client, mark)
+                    await self._shut_out_late_round(client, None if self._is_before_an_opening() else self._mark)
                 write.note_sent(frame.round)
                 report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
-            await mark_ends(client, held, found, mark)
+            await mark_ends(client, held, found, self._mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
                 for closed in self._to_close:
@@ -306,29 +317,43 @@ class _Recovery:
                 report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
-    async def _shut_out_late_round(self, client: BucketClient, mark: bytes) -> None:
-        """The lost `head` may have had one more round, whose writes are called saved once it has its spare."""
+    def _is_before_an_opening(self) -> bool:
+        """Whether a move or a rival recovery may yet open the place with the next round, which a mark would stop."""
+        held = self._held
+        is_first = held.round >= RECOVERY_GAP and self._salvage.first_rounds.get(held.lineage) == held.round
+        return held.round == self._moved_at or (is_first and not self._checkout.recent_frames())
+
+    async def _shut_out_late_round(self, client: BucketClient, mark: bytes | None) -> None:
+        """The lost `head` may have had one more round, whose writes are called saved once it has its spare.
+
+        Without a mark, it only looks for that.
+        """
         key = names.spare_after(self._held)
         if not client.bucket.may_swap_twice or self._salvage.has_met(client.bucket, key):
             return
-        if await client.swap(key, mark, CREATE) and not await client.read(key, is_end_mark):
+        is_taken = await client.swap(key, mark, CREATE) if mark else await has_spare_after(client, self._held)
+        if is_taken and not await client.read(key, is_end_mark):
             raise Conflict(
                 f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
                 "Run it again, and it keeps that write."
             )
 
     @asynccontextmanager
-    async def _withdrawn_if_refused(self, uploaded: Uploaded, mark: bytes) -> AsyncIterator[None]:
+    async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
         """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
         try:
             yield
-        except (Conflict, Diverged):
+        except (Conflict, Diverged, NotLive):
             with suppress(Unavailable):
                 client, end = self._client, names.spare_after(self._held)
                 if not (found := await examine(client)).forward:  # or this one may have landed, and been moved since
                     await client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
                 is_back = found.head and found.head.position == self._held  # and its end mark would stop it
-                if is_back and await has_spare_after(client, self._held) and await client.read(end, bytes) == mark:
+                if (
+                    is_back
+                    and await has_spare_after(client, self._held)
+                    and await client.read(end, bytes) == self._mark
+                ):
                     await client.delete([end])
             raise
 
@@ -531,6 +556,12 @@ class _Recovery:
             return
         if await was_put_back(self._client, head.position):
             return
+        if await stop_notice_after(self._client, head.position) not in (None, self._mark):
+            raise NotLive(
+                f"The head of {self._client.bucket.url} was put back after a recovery had begun, so the next write "
+                "will stop the store. Nothing was changed",
+                advice="Try any write, which will fail, and then run `bucketlog recover` again.",
+            )
         advice = "`bucketlog sync` brings this checkout up to date, and `bucketlog rewind` undoes commits."
         if self._is_elsewhere:
             advice = f"Use {self._client.bucket.url}, or run `bucketlog move` in a checkout of it."

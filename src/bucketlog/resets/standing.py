@@ -8,7 +8,7 @@ from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Forward, Home, forward_in, handover_in, is_end_mark
+from bucketlog.protocol.places import STOP_NOTICE, Forward, Home, forward_in, handover_in, is_end_mark
 from bucketlog.protocol.position import Position
 
 _MISSES_TO_BELIEVE = 4
@@ -80,9 +80,17 @@ async def has_spare_after(client: BucketClient, at: Position) -> bool:
 
 async def was_put_back(client: BucketClient, at: Position) -> bool:
     """Whether `head` is at that position though a round has followed it here."""
-    if not (await has_spare_after(client, at) and (head := (await examine(client)).head) and head.position == at):
-        return False
-    return not await client.read(names.spare_after(at), is_end_mark)
+    return await _is_overtaken(client, at) and not await client.read(names.spare_after(at), is_end_mark)
+
+
+async def stop_notice_after(client: BucketClient, at: Position) -> bytes | None:
+    """The end mark of a recovery, if `head` is at that position, so that the next write would meet it."""
+    data = await client.read(names.spare_after(at), bytes) if await _is_overtaken(client, at) else b""
+    return data if data.startswith(STOP_NOTICE) else None
+
+
+async def _is_overtaken(client: BucketClient, at: Position) -> bool:
+    return bool(await has_spare_after(client, at) and (head := (await examine(client)).head) and head.position == at)
 
 
 async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool:
