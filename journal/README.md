@@ -564,3 +564,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dusk-03](bug-dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
 | [dusk-04](bug-dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
 | [ci-04](bug-ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
+| [again-21](bug-again-21-end-mark-stops-a-finished-move.md) | a `recover --to` that was refused or killed stops the store that a move then opens | fixed |
+| [again-22](bug-again-22-interrupted-recovery-stops-a-whole-store.md) | an interrupted `recover` stops a store whose newest `head` is then put back | partly fixed |
+| [again-24](bug-again-24-second-try-lets-a-late-write-be-saved.md) | after a second try of `recover --to`, the old place calls a write saved, and it is lost | fixed |
+| [again-25](bug-again-25-refused-recovery-stops-the-winner.md) | of two recoveries at once, the refused one stops the store | fixed |
+| [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | partly fixed |
