@@ -77,7 +77,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Many machines](many-machines.md) | What limits each workload | |
-| [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 and 0.2.1 did to speed and the bill | |
+| [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.2.3 did to speed and the bill | |
 
 ## Bugs
 

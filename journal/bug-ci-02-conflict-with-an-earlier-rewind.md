@@ -12,6 +12,8 @@ lineage of that `head`, by the fix to [clients-06](bug-clients-06-handed-write-p
 
 Fix: Before a write for another process, the host reads the first bytes of `head`, and catches up if the lineage is news.
 
-Cost: One more GET, and its round trip, for each write of a command beside an open process. Not timed.
+Cost: One more GET, and its round trip, for each write of a command beside an open process.
+[A job of five gets and five puts](cost-of-the-fixes.md#023-against-022) takes 0.32 s longer than in 0.2.2 at 40 ms from the bucket,
+and 0.90 s longer at 200 ms. That is with 0.2.3's other fixes.
 
 Test: `test_a_rewind_that_its_host_had_not_heard_of_refuses_no_write` in `tests/cli/test_cli_hand_off.py`.

@@ -5,7 +5,10 @@ commit after a second's quiet waits about 20 ms longer, for [one more read](bug-
 
 0.2.1 stores a [spare](../docs/format.md#spares) of each round. On a server that is treated as Amazon S3, the main job is
 no slower for that, and its bill is 4% higher. On other servers a write waits for the spare, so **a lone writer waits twice
-as long**. [The figures](#021-against-020) are at the end.
+as long**. [The figures](#021-against-020) are below.
+
+[0.2.2](#022-against-021) and [0.2.3](#023-against-022) showed no clear change in the main job or its bill. In 0.2.3,
+**a shell job of five gets and five puts takes 18% longer at 40 ms from the bucket, and 25% longer at 200 ms**.
 
 ## Method
 
@@ -98,3 +101,63 @@ settle it.
 
 Not measured for 0.2.1: the full fleet, a fleet on the other server, `jobs`, commands, a bucket that keeps versions, and
 changes after 6ce61cb, some of which are to spares.
+
+## 0.2.2 against 0.2.1
+
+cef008b, which is 0.2.2, ran in turn with c3f3903, which is 0.2.1. The method was the same, on one machine: `everyday`, then the
+four `lone` runs at once, then `jobs`. Each side used its own lab, whose benchmarks, fleet and store are the same code. There
+were three runs each and no warm-up, and every run passed its checks.
+
+| Figure | c3f3903 | cef008b |
+|---|---|---|
+| `everyday`: call to visible, p50, ms | 279 (276 to 282) | 287 (286 to 288) |
+| Its call to visible, p99, ms | 575 (564 to 576) | 575 (570 to 580) |
+| Its wait for saved, p50, ms | 189 (189 to 193) | 200 (191 to 204) |
+| Its wait for saved, p99, ms | 547 (450 to 573) | 546 (542 to 560) |
+| Its bill for a month, $ | 1,084 (1,078 to 1,094) | 1,074 (1,067 to 1,087) |
+| `lone`: wait for saved, p50, ms | 69 (65 to 71) | 65 (65 to 66) |
+| The same with the gap | 64 (62 to 81) | 65 (57 to 79) |
+| The same on the other server, with no gap | 137 (131 to 138) | 136 (131 to 136) |
+| The same on the other server, with the gap | 158 (156 to 164) | 158 (157 to 169) |
+| `jobs`: all 500 done, s | 3.55 (3.47 to 3.55) | 3.54 (3.53 to 3.75) |
+
+The two p50s of `everyday` are 8 and 11 ms later, and outside c3f3903's ranges. But cef008b's own runs in the next table reach
+into those ranges, so three runs do not settle it.
+
+Not measured for 0.2.2: the full fleet, bursts, a fleet on the other server, a bucket that keeps versions, and commands against 0.2.1.
+
+## 0.2.3 against 0.2.2
+
+48b8c70, a build of 0.2.3, ran in turn with cef008b in the same way, on another such machine. Every run passed its checks. Each
+ended with this line, whose figures are medians of five:
+
+    bucketlog-lab bench shell --repeats 5 --only job put $common
+
+| Figure | cef008b | 48b8c70 |
+|---|---|---|
+| `everyday`: call to visible, p50, ms | 285 (279 to 288) | 278 (278 to 301) |
+| Its call to visible, p99, ms | 574 (547 to 577) | 567 (566 to 572) |
+| Its wait for saved, p50, ms | 196 (189 to 206) | 194 (192 to 202) |
+| Its wait for saved, p99, ms | 521 (481 to 540) | 563 (538 to 611) |
+| Its bill for a month, $ | 1,082 (1,080 to 1,087) | 1,086 (1,070 to 1,114) |
+| `lone`: wait for saved, p50, ms | 67 (66 to 71) | 66 (65 to 66) |
+| The same with the gap | 72 (65 to 73) | 64 (58 to 69) |
+| The same on the other server, with no gap | 136 (133 to 139) | 140 (134 to 140) |
+| The same on the other server, with the gap | 152 (148 to 162) | 163 (151 to 177) |
+| `jobs`: all 500 done, s | 3.55 (3.54 to 3.59) | 3.44 (3.32 to 3.57) |
+| `shell`: a job of five gets and five puts, near the bucket, ms | 1,355 (1,045 to 1,388) | 1,447 (969 to 1,496) |
+| The same with a round trip of 40 ms | 1,767 (1,765 to 1,842) | **2,088** (2,074 to 2,144) |
+| The same with 200 ms | 3,594 (3,564 to 3,673) | **4,489** (4,427 to 4,744) |
+| `put` with no open process, near the bucket, ms | 489 (457 to 519) | 484 (372 to 516) |
+| The same with 40 ms | 544 (519 to 599) | 552 (543 to 610) |
+| The same with 200 ms | 1,180 (1,110 to 1,209) | 1,072 (1,066 to 1,108) |
+
+The job's five puts each make [one more GET](bug-ci-02-conflict-with-an-earlier-rewind.md). The job lost 0.32 s at 40 ms
+and 0.90 s at 200 ms, which is about five such requests, though that fix was not timed alone. Near the bucket the noise is larger
+than that cost.
+
+Three more medians lie just above cef008b's ranges: the saved p99 of `everyday`, by 23 ms, and both of `lone` on the other server,
+by 1 ms. Each has a run inside that range, so three runs do not settle them.
+
+Not measured for 0.2.3: the full fleet, bursts, a fleet on the other server, a bucket that keeps versions, other commands, imports,
+recoveries, and changes after 48b8c70.
