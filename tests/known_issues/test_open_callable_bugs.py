@@ -1,6 +1,8 @@
 """Open bugs of jobs whose Python code blocks its runner, or works as it is imported."""
 
+import os
 import sys
+import time
 
 import pytest
 from cli.shell import until
@@ -8,6 +10,7 @@ from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
+from bucketlog_lab.store import Fault
 
 RUNNER = """
 import asyncio, ctypes, pathlib
@@ -54,6 +57,23 @@ def waits(job):
 with bucketlog.open() as db:
     db.work({"job": waits})
 """
+# It renews nothing, but is not silent, as between calls that keep the GIL.
+STARVED_RUNNER = """
+import asyncio, pathlib, time
+import bucketlog
+from bucketlog.leases.heartbeat import Heartbeat
+
+async def job(job):
+    pathlib.Path("started").touch()
+    time.sleep(300)
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        await db.work({"job": job}, ttl=48)
+
+Heartbeat.renew = lambda *_: asyncio.sleep(300)
+asyncio.run(main())
+"""
 TWIN_RUNNER = """
 import ctypes, pathlib, sys, time
 import bucketlog
@@ -94,6 +114,18 @@ def test_a_call_that_keeps_the_gil_costs_a_job_no_lock_with_a_shorter_ttl(cli, d
     cli.start(command=[sys.executable, "-c", LOCKING_RUNNER])
     until((cli.folder / "started").exists)
     expect(cli.start("lock", "x", "-w", "30", "--", "true").wait() != 0, "another took the lock during the job's block")
+
+
+@open_bug("relief-05", always_shows=False)
+def test_an_outage_shorter_than_the_ttl_costs_a_starved_runner_no_job(cli, db, store):
+    db.jobs.submit("job")
+    cli.start(command=[sys.executable, "-c", STARVED_RUNNER])
+    until((cli.folder / "started").exists)
+    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "again"]\n')
+    cli.start("work", env=os.environ | store.environ("spare"))
+    time.sleep(33)
+    store.set_faults([Fault("outage", client="test")])
+    expect(not comes_true(38, (cli.folder / "again").exists), "the job started again beside its first run")
 
 
 @open_bug("relief-03", always_shows=False)
