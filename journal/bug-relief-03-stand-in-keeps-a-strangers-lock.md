@@ -12,7 +12,7 @@ Cause: The stand-in knows its runner's locks only by a grant's `holder` and `pid
 
 Failed attempt: Each tick listed the tokens of the runner's leases, and the stand-in kept only those locks. The dead runner's
 lock then passed on. But a job that takes a lock and keeps the GIL at once may send no tick between: it lost its own lock in four
-runs of six, against none of three without the change. Every grant would have to cause a tick before it is sent, from whatever thread,
-or else name its runner, which changes the format.
+runs of six, against none of three without the change. Every grant would have to cause a tick before it is sent, from whatever
+thread, or else name its runner, which changes the format.
 
 Test: `test_a_stand_in_keeps_no_lock_of_a_dead_runner_that_had_the_same_process_id`, expected to fail.
