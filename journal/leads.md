@@ -29,7 +29,7 @@ A lead is a suspicion with no script. One that was reproduced has a [file of its
 Four more were real: [lead-26](bug-lead-26-import-revives-erased.md), [lead-27](bug-lead-27-unreadable-config.md),
 [lead-28](bug-lead-28-async-stream-after-a-fork.md) and [large-01](bug-large-01-dead-guest.md).
 
-Testers and fixers left these, from reading the code unless it says otherwise:
+Testers and developers, all models, left these, from reading the code unless it says otherwise:
 
 - With no free file descriptors, a call that imports a module on first use may raise a raw `OSError`, and not `DiskError`.
   There are about 160 such imports. A tester's load met it in six calls.

@@ -209,3 +209,30 @@ async def test_a_feed_raises_although_each_read_is_cut_short():
                 with suppress(TimeoutError):
                     await asyncio.wait_for(anext(feed), 0.05)
                 await asyncio.sleep(2)
+
+
+def test_a_close_at_any_line_of_a_read_gives_the_record_or_says_so(run):
+    assert run("""
+        import itertools
+        db.put("n", 1)
+        db.close()
+        endings = set()
+
+        def close_at_a_line(frame, event, _):
+            if event == "line" and next(lines) == struck_line:
+                db.close()
+            return close_at_a_line
+
+        for struck_line in itertools.count():
+            db, lines = bucketlog.open(max_staleness=None, follow=False), itertools.count()
+            sys.settrace(close_at_a_line)
+            try:
+                endings.add(str(db.get("n").value))
+            except bucketlog.Error as error:
+                endings.add("closed" if "closed" in str(error) else repr(error))
+            sys.settrace(None)
+            db.close()
+            if next(lines) <= struck_line:
+                break
+        print(*sorted(endings))
+    """) == ["1", "closed"]

@@ -29,6 +29,7 @@ from bucketlog.history.events import Event
 from bucketlog.leases.fences import inside, new_block
 from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.protocol.documents import encode_key
+from bucketlog.tasks import call_on
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
@@ -293,7 +294,7 @@ class Database(Writes):
         self._thread.require_same_process()
         checkout, max_staleness = self._inner._checkout, self._inner._max_staleness
         if checkout.note_read():
-            self._thread.loop.call_soon_threadsafe(checkout.wake)
+            call_on(self._thread.loop, checkout.wake)
         with checkout.noting_damage():
             if view := checkout.fresh_view(max_staleness):
                 return reader(view)

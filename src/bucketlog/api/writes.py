@@ -32,10 +32,10 @@ class AsyncWrites:
 
     @property
     def _checkout(self) -> Checkout:
-        if self._open_checkout is None:
+        if (checkout := self._open_checkout) is None:  # read once, since a thread or a signal handler may close it
             raise Error(CLOSED)
         self._require_same_process()
-        return self._open_checkout
+        return checkout
 
     def _require_same_process(self) -> None:
         if os.getpid() != self._pid:
