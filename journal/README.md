@@ -570,3 +570,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [again-25](bug-again-25-refused-recovery-stops-the-winner.md) | of two recoveries at once, the refused one stops the store | fixed |
 | [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | partly fixed |
 | [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | open |
+| [ci-05](bug-ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
