@@ -10,12 +10,13 @@ lease was renewed throughout. It waited 7 s for a turn, and then lost three race
 Cause: The checker. It took any `Unavailable` in a job for an outage's doing, though [the manual](../docs/jobs.md#outages)
 lets a call give up once the bucket has worked for its whole timeout.
 
-Fix: The checker excuses one case. The job's lease never lapsed, and its runner had no trouble. Its write was sent, was beaten
+Fix: The checker excuses one case. The job's lease never lapsed, and its runner had no trouble. Its write was large, was sent, was beaten
 by a commit, and was still being sent in its last timeout. Renewals were unbroken for longer than that timeout. The seed,
-workload and limits are unchanged. So is the product: why that write took so long is among the [leads](leads.md).
+workload and limits are unchanged. So is the product: that such writes can take too long is the open bug
+[strict-01](bug-strict-01-many-far-large-writers.md). A large write whose swaps the product always dropped would be excused too.
 
 Failed attempt: The first excuse asked only for renewals and a commit. A tester, a model, planted two bugs in which a job's
-write is never sent, and showed that it hid them.
+write is never sent, and showed that it hid them. Another showed that the second hid a small write that was always dropped.
 
 Test: The cases of `job_whose_write_gives_up` in `tests/lab/checker/test_history_checker.py`, and the planted bug
 `a_jobs_writes_stick_after_an_outage`.

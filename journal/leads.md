@@ -37,8 +37,6 @@ Testers and developers, all models, left these, from reading the code unless it 
 - The simulation's seed 704190 fails "failed by an outage" at c3f3903, and the checker is at fault. Only PUTs of `head` were held.
   A job's write with a timeout of 2 s gave up after 16 s of unbroken renewals, as [the manual](../docs/jobs.md#outages) allows.
   `_check_endings` excuses that only if the log took a commit meanwhile, so another seed may do the same.
-- In the simulation's seed 150, a large write 200 ms from the bucket got no turn for 13 s beside three like it, with proposals
-  that last 2 s. It was refused, and nothing was lost. Not tried on real processes.
 - Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
   block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
 - Taking a lease can last two timeouts while PUTs fail.

@@ -5,9 +5,10 @@ import signal
 import subprocess
 import sys
 
-from open_bugs import comes_true, expect, open_bug
+from open_bugs import comes_true, expect, expect_no, open_bug
 from writer.test_starved_transactions import repeat
 
+from bucketlog import Unavailable
 from bucketlog_lab.simulation import true_time, virtual
 
 IMPORT_STDIN = """
@@ -43,6 +44,22 @@ async def test_a_large_writer_that_was_once_paused_holds_nobody_up_when_it_is_ki
     killed_at = true_time()
     await others[0].run(others[0].db.put("k", 1))
     expect(true_time() - killed_at < 10, "the others waited out a turn that counts the pause")
+
+
+@open_bug("strict-01")
+@virtual
+async def test_each_of_sixteen_far_writers_of_large_commits_gets_through(world):
+    async def write(node):
+        began_at = true_time()
+        with expect_no(Unavailable):
+            await node.db.commit(put={f"{node.name}/{n}": n for n in range(2500)})
+        return true_time() - began_at
+
+    world.bucket.profile = "s3"
+    world.bucket.distances_s |= {f"far{n}": 0.2 for n in range(16)}
+    nodes = [await world.start(f"far{n}") for n in range(16)]
+    waits = await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
+    expect(max(waits) < 2 * (3 + 12 * 0.25), f"a write took {max(waits):.0f} s")
 
 
 @open_bug("lead-30")

@@ -131,7 +131,7 @@ class Renewed(_Event):
 
 
 class Offered(_Event):
-    """The write left for the log, in a post or a swap."""
+    """A large write left for the log, in a swap of its own. Only such a write can lose a race."""
 
     id: str
 

@@ -1,4 +1,4 @@
-"""Records each time that a write under a lease leaves for the log, to tell one that lost from one that stuck."""
+"""Records each time that a large write under a lease races for `head`, to tell one that lost from one that stuck."""
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -14,7 +14,7 @@ def recording_offers(sink: Sink, now: Callable[[], float]) -> Iterator[None]:
     real = Write.note_sent
 
     def note_sent(write: Write, through: int) -> Callable[[], None]:
-        if write.request and write.fences:
+        if write.request and write.fences and write.is_large:
             sink(Offered(at=now(), id=write.request.message))
         return real(write, through)
 
