@@ -571,3 +571,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | partly fixed |
 | [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | open |
 | [ci-05](bug-ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
+| [strict-01](bug-strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
