@@ -5,7 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, count, islice
+from itertools import chain, count, islice, product
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
@@ -249,6 +249,11 @@ class _Header(Struct, frozen=True):
         raise BadLine(self.line, f"The first row must be a header with the column {name!r}, but it has only {found}")
 
 
+def _bare(cell: str) -> str:
+    """Without what another program might put around a column's name."""
+    return cell.strip().strip(f'{_BOM}"').strip()
+
+
 class CsvRows(Struct, frozen=True, tag=True):
     """How to turn the rows of one table into records."""
 
@@ -268,13 +273,13 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def parse(self, chunk: Chunk) -> Iterator[Pairs]:
         keys, values = [], []
-        header_cells = {cell.casefold() for cell in self.header}
+        header_cells = {_bare(cell).casefold() for cell in self.columns}
         for line, _, cells in _rows(chunk, self.dialect):
             try:
                 row = self._by_name(cells)
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
-                if key.strip('" ').casefold() in header_cells:
+                if _bare(key).casefold() in header_cells:
                     self._require_no_new_order(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
@@ -288,10 +293,11 @@ class CsvRows(Struct, frozen=True, tag=True):
         yield keys, values
 
     def _require_no_new_order(self, cells: list[str]) -> None:
-        for spelling in str, str.casefold:  # two names may differ only by case
-            first, second = (
-                [spelling(it.strip('" ')) for it in row[: len(self.header)]] for row in (self.header, cells)
-            )
+        for header, spelling in product((self.header, self.columns), (str, str.casefold)):  # case may tell two apart
+            first, second = ([spelling(_bare(cell)) for cell in row] for row in (header, cells))
+            for names in first, second:
+                while names and not names[-1]:  # a spreadsheet's spare columns
+                    names.pop()
             if first != second and sorted(first) == sorted(second):
                 raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
 
