@@ -167,6 +167,10 @@ class Saver(Store):
         with contextlib.suppress(bucketlog.Error):
             self.db.put("too late", 1)
 
+class Holder(contextlib.ExitStack):
+    def __del__(self):
+        self.close()
+
 def inside(block):
     with block:
         yield
@@ -182,6 +186,7 @@ LEFTOVERS = {
     "written by __del__": "left = Saver()",
     "database": "next(left := inside(db))",
     "lease": "next(left := inside(db.lease('etl')))",
+    "lease ended by __del__": "(left := Holder()).enter_context(db.lease('etl'))",
     "feed": "next(left := events())",
     "closing feed": "next(left := inside(contextlib.closing(db.watch())))",
 }

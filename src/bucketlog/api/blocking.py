@@ -251,16 +251,17 @@ class Database(Writes):
             lease = self._thread.run(acquire())
             with inside(block := new_block(checkout, lease)):
                 yield Lease(AsyncLease(checkout, lease), self._thread)
-                if self._inner._open_checkout:
+                if self._inner._open_checkout and not sys.is_finalizing():
                     self._thread.run(lease.goes_on_after(0))  # one that is only suspended is not lost
         except BaseException:
             if granted and self._inner._open_checkout and not sys.is_finalizing():
                 self._thread.run(granted[0].abandon())
             raise
         else:
-            if not self._inner._open_checkout:
+            if not self._inner._open_checkout or sys.is_finalizing():
                 lease.check()
-            self._thread.run(lease.finish())
+            if not sys.is_finalizing():
+                self._thread.run(lease.finish())
         finally:
             if block:
                 block.settle(was_held=not lease.was_lost_at_end, is_confirmed=lease.is_closed)
