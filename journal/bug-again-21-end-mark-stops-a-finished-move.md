@@ -14,6 +14,7 @@ Fix: If a forwarding address leads to the place from the local copy's round, the
 before its swap, and stores the mark after it.
 
 Cost: There a write is not shut out if the move opens, the write is saved and `head` is lost, all between that look and
-the swap. A forced recovery that cannot see the forwarding address still stores the mark first.
+the swap. A forced recovery that cannot see the forwarding address still stores the mark first:
+[closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md).
 
 Test: `test_a_recovery_that_loses_to_a_move_does_not_stop_the_store`, in `tests/copies/test_late_spares.py`.

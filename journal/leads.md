@@ -72,3 +72,5 @@ The last testers left these, all untried:
 - The stand-in's `_keep_jobs` uses the grants that it read before its wait, which lasts up to a quarter of the TTL.
 - `cancel_many` may let `DiskError` or `NotLive` out after a saved batch. `write_ids` keeps only a call's last 16 writes.
 - `upgrade` gives no spares to the unsealed rounds of an older release, so a `head` that is lost just then takes them along.
+- Seen on real processes, at exit: closing an async database in a `__del__` crashed Python 3.13 in 5 runs of 8, probably by a fault of
+  its own; `bucketlog.open()` in a `__del__` hangs; a daemon thread that keeps writing delays the end by 5 s if spares are slow.

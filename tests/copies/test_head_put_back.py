@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from places import HOME, NEW, THIRD, open_places, recover_to, start_at
-from test_left_out import idle
+from copies.places import HOME, NEW, THIRD, open_places, recover_to, start_at
+from copies.test_left_out import idle
 from upkeep_helpers import records
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable

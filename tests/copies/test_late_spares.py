@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
+from copies.places import HOME, NEW, open_places, recover_to, start_at
 from copies.test_erasure_after_recovery import holding
+from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET
-from places import HOME, NEW, open_places, recover_to, start_at
-from test_left_out import idle
 from upkeep_helpers import records
 
 from bucketlog import Conflict, NotLive, OutcomeUnknown, Unavailable
@@ -61,6 +61,32 @@ async def test_a_write_whose_spare_comes_just_before_the_recoverys_head_is_not_c
         await recovering
         with pytest.raises(OutcomeUnknown):
             await writing
+
+
+async def rot_the_last_spare(world):
+    """As MinIO treats an object whose metadata is damaged. Gives the checkout that lacks its round, and the other."""
+    world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
+    a, b = await idle(world, "a", "b")
+    await a.db.put("first", 1)
+    await b.db.sync()
+    before = set(world.bucket.objects)
+    await a.db.put("last", 2)
+    [spare] = (key for key in set(world.bucket.objects) - before if "/segments/" in key)
+    world.bucket.delete(spare)
+    world.bucket.inject("internal", None, spare)
+    return b, a
+
+
+@pytest.mark.parametrize("to", [None, NEW])
+@virtual
+async def test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_stored(to):
+    with World() as world:
+        behind, _ = await rot_the_last_spare(world)
+        world.bucket.delete("head")
+        with pytest.raises(Unavailable, match="--discard"):
+            await recover_to(behind, to)
+        await recover_to(behind, to, discard=True)
+        assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first"}
 
 
 @pytest.mark.parametrize("is_left_out", [True, False])

@@ -331,8 +331,12 @@ class _Recovery:
         key = names.spare_after(self._held)
         if not client.bucket.may_swap_twice or self._salvage.has_met(client.bucket, key):
             return
-        is_taken = await client.swap(key, mark, CREATE) if mark else await has_spare_after(client, self._held)
-        if is_taken and not await client.read(key, is_end_mark):
+        try:
+            is_taken = await client.swap(key, mark, CREATE) if mark else await has_spare_after(client, self._held)
+            has_late_round = is_taken and not await client.read(key, is_end_mark)
+        except Unavailable as error:
+            return self._do_without(error)
+        if has_late_round:
             raise Conflict(
                 f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
                 "Run it again, and it keeps that write."
@@ -438,7 +442,7 @@ class _Recovery:
         return max(round for round in rounds if round <= self._held.round)
 
     def _do_without(self, error: Unavailable) -> None:
-        """An object that holds no record. A server may never give one that has rotted."""
+        """An object that holds no record that is known. A server may never give one that has rotted."""
         if not self._may_discard:
             raise unread(error) from error
         logger.warning("The recovery does without an object. %s.", error.problem)
