@@ -572,3 +572,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | open |
 | [ci-05](bug-ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
 | [strict-01](bug-strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
+| [closer-01](bug-closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
+| [closer-02](bug-closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | open |
+| [closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | open |
