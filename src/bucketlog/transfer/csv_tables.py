@@ -293,8 +293,8 @@ class CsvRows(Struct, frozen=True, tag=True):
         yield keys, values
 
     def _require_no_new_order(self, cells: list[str]) -> None:
-        for header, spelling in product((self.header, self.columns), (str, str.casefold)):  # case may tell two apart
-            first, second = ([spelling(_bare(cell)) for cell in row] for row in (header, cells))
+        for header, folds in product((self.header, self.columns), (False, True)):  # case may tell two names apart
+            first, second = ([_bare(it.casefold() if folds else it) for it in row] for row in (header, cells))
             for names in first, second:
                 while names and not names[-1]:  # a spreadsheet's spare columns
                     names.pop()
