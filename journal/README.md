@@ -575,3 +575,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [closer-01](bug-closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
 | [closer-02](bug-closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | open |
 | [closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | open |
+| [final-21](bug-final-21-lease-ended-by-del.md) | a script whose `__del__` ends a lease can hang at exit | fixed |

@@ -10,7 +10,7 @@ headers that differed in case.
 Cause: The fix to lead-10 compared a row with the made-up names, such as `column_1`, and with case.
 
 Fix: It compares the header's own cells, with case and without. A first fix compared them only without, and a tester, a
-model, found that it let `t` and `T` swap (twice-01). Another found four more spellings (final-02), so names are now also compared
+model, found that it let `t` and `T` swap (twice-01). Another found four more spellings (final-22), so names are now also compared
 with the made-up ones, and without white space, quotes, marks or spare columns.
 
 Test: `test_a_second_header_is_known_by_its_own_cells_in_any_case`.

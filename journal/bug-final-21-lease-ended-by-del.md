@@ -1,4 +1,4 @@
-# final-01: a script whose `__del__` ends a lease can hang at exit
+# final-21: a script whose `__del__` ends a lease can hang at exit
 
 State: fixed
 
