@@ -233,6 +233,8 @@ def test_a_key_may_be_the_name_of_a_column(tuning):
         (b",id,a\n0,2,3\n", b"column_1,a,id\n4,5,6\n"),
         (b"id,a,b,\n1,2,3,\n", b"id,b,a\n4,5,6\n"),
         (b"id,a\xc2\xa0,b\n1,2,3\n", b"id,b,a\xc2\xa0\n4,5,6\n"),
+        (b"id,a,,b\n1,2,,3\n", b"id,b,a,\n4,5,6,\n"),
+        (b",id,a\n0,2,3\n", b"id,a,\n4,5,6\n"),
         (b"id,t,T\n1,Ann,Lee\n", b"id,T,t\n2,Kim,Bo\n"),
         (b"id,first,last\n1,Ann,Lee\n", b'id, "last", "first"\n2,Kim,Bo\n'),
     ],

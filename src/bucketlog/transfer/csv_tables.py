@@ -5,7 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain, count, islice, product
+from itertools import chain, count, islice, product, zip_longest
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct, json
@@ -294,10 +294,8 @@ class CsvRows(Struct, frozen=True, tag=True):
 
     def _require_no_new_order(self, cells: list[str]) -> None:
         for header, folds in product((self.header, self.columns), (False, True)):  # case may tell two names apart
-            first, second = ([_bare(it.casefold() if folds else it) for it in row] for row in (header, cells))
-            for names in first, second:
-                while names and not names[-1]:  # a spreadsheet's spare columns
-                    names.pop()
+            pairs = zip_longest(header, cells, fillvalue="")  # only one may have a spreadsheet's spare columns
+            first, second = ([_bare(it.casefold() if folds else it) for it in row] for row in zip(*pairs, strict=True))
             if first != second and sorted(first) == sorted(second):
                 raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
 
