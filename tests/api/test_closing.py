@@ -198,3 +198,32 @@ def test_a_script_ends_though_its_last_objects_call_the_database(url, tmp_path, 
     command = [sys.executable, "-c", LEFT_TO_THE_END + leftover, tmp_path]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert (ended.returncode, ended.stderr) == (0, "")
+
+
+BROKEN_AND_LEFT = """
+import subprocess
+(left := Holder()).enter_context(db.lease("etl"))
+late = "import sys, bucketlog; open(sys.argv[2]).read(); bucketlog.open(sys.argv[1]).put('k', 'late')"
+subprocess.Popen([sys.executable, "-c", late, *sys.argv[1:]])
+print("held", flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_block_that_ends_with_its_script_does_not_let_its_programs_go(url, tmp_path):
+    bucketlog.init(url, tmp_path / "mine")
+    bucketlog.join(url, tmp_path / "other")
+    os.mkfifo(gate := tmp_path / "gate")
+    script = LEFT_TO_THE_END.replace("argv[1])", "argv[1], follow=False)") + BROKEN_AND_LEFT
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with (
+        subprocess.Popen([sys.executable, "-c", script, tmp_path / "mine", gate], text=True, **pipes) as holder,
+        bucketlog.open(tmp_path / "other", max_staleness=0) as other,
+    ):
+        assert holder.stdout.readline() == "held\n"
+        other.break_lease("etl")
+        holder.stdin.close()
+        holder.wait(60)
+        gate.write_text("")
+        assert "LeaseLost" in holder.stderr.read()
+        assert other.get("k").value == 1

@@ -211,8 +211,9 @@ async def test_a_feed_raises_although_each_read_is_cut_short():
                 await asyncio.sleep(2)
 
 
-def test_a_close_at_any_line_of_a_read_gives_the_record_or_says_so(run):
-    assert run("""
+@pytest.mark.parametrize("read", ["db.get('n').value", "db.sync().commit"])
+def test_a_close_at_any_line_of_a_read_gives_the_record_or_says_so(run, read):
+    assert run(f"""
         import itertools
         db.put("n", 1)
         db.close()
@@ -227,7 +228,7 @@ def test_a_close_at_any_line_of_a_read_gives_the_record_or_says_so(run):
             db, lines = bucketlog.open(max_staleness=None, follow=False), itertools.count()
             sys.settrace(close_at_a_line)
             try:
-                endings.add(str(db.get("n").value))
+                endings.add(str({read}))
             except bucketlog.Error as error:
                 endings.add("closed" if "closed" in str(error) else repr(error))
             sys.settrace(None)

@@ -264,7 +264,8 @@ class Database(Writes):
                 self._thread.run(lease.finish())
         finally:
             if block:
-                block.settle(was_held=not lease.was_lost_at_end, is_confirmed=lease.is_closed)
+                was_held = not (lease.was_lost_at_end or sys.is_finalizing())  # when the log can no longer be asked
+                block.settle(was_held=was_held, is_confirmed=lease.is_closed)
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

@@ -126,7 +126,7 @@ class _Call:
             self._task.add_done_callback(lambda _: self._for_caller.put(None))
 
         self._is_started = True
-        self._loop.call_soon_threadsafe(begin)
+        call_on(self._loop, begin)
 
     async def call_back(self, function: Callable[[A], Any], argument: A) -> Any:
         answer: asyncio.Future[Any] = self._loop.create_future()
@@ -149,6 +149,8 @@ class _Call:
 
     def wait(self) -> asyncio.Future[Any]:
         while not (self._task and self._task.done()):
+            if self._loop.is_closed() and not self._task:  # by a signal handler, just as this call began
+                raise Error(CLOSED)
             with suppress(Empty):  # a signal may reach another thread, and leave this one asleep
                 if step := self._for_caller.get(timeout=_SIGNAL_CHECK_S):
                     step()
