@@ -576,3 +576,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [closer-02](bug-closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | open |
 | [closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | open |
 | [final-21](bug-final-21-lease-ended-by-del.md) | a script whose `__del__` ends a lease can hang at exit | fixed |
+| [seal-01](bug-seal-01-discard-skips-a-throttled-end-mark.md) | `recover --discard` passes a late write when its end mark is throttled | fixed |
+| [seal-03](bug-seal-03-block-ended-at-exit-unfences.md) | a block that ends while Python is finalizing lets its programs go | fixed |
+| [seal-04](bug-seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |

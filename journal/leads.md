@@ -74,3 +74,5 @@ The last testers left these, all untried:
 - `upgrade` gives no spares to the unsealed rounds of an older release, so a `head` that is lost just then takes them along.
 - Seen on real processes, at exit: closing an async database in a `__del__` crashed Python 3.13 in 5 runs of 8, probably by a fault of
   its own; `bucketlog.open()` in a `__del__` hangs; a daemon thread that keeps writing delays the end by 5 s if spares are slow.
+- Agreeing at `recover`'s prompt to leave commits out also lets it do without an unreadable object, as `--discard` does. A release
+  that fails in an outage may let a block's programs go, though its lease had been broken.

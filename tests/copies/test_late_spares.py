@@ -73,7 +73,8 @@ async def rot_the_last_spare(world):
     await a.db.put("last", 2)
     [spare] = (key for key in set(world.bucket.objects) - before if "/segments/" in key)
     world.bucket.delete(spare)
-    world.bucket.inject("internal", None, spare)
+    for method in "GET", "PUT", "DELETE":
+        world.bucket.inject("internal", method, spare)
     return b, a
 
 
@@ -87,6 +88,19 @@ async def test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_s
             await recover_to(behind, to)
         await recover_to(behind, to, discard=True)
         assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first"}
+
+
+@virtual
+async def test_a_recovery_that_does_without_its_end_mark_still_looks_for_a_late_write():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        _, b, _, spare = await lose_head_during_a_write(world)
+        mark = world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
+        recovering = asyncio.ensure_future(recover_to(b, None, discard=True))
+        await mark.reached()
+        world.bucket.heal(spare)
+        with pytest.raises(Conflict, match="again"):
+            await recovering
 
 
 @pytest.mark.parametrize("is_left_out", [True, False])

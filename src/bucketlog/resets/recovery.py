@@ -333,10 +333,12 @@ class _Recovery:
             return
         try:
             is_taken = await client.swap(key, mark, CREATE) if mark else await has_spare_after(client, self._held)
-            has_late_round = is_taken and not await client.read(key, is_end_mark)
         except Unavailable as error:
-            return self._do_without(error)
-        if has_late_round:
+            self._do_without(error)
+            is_taken = False
+            with suppress(Unavailable):  # it is then an object that cannot be read either
+                is_taken = await has_spare_after(client, self._held)
+        if is_taken and not await client.read(key, is_end_mark):
             raise Conflict(
                 f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
                 "Run it again, and it keeps that write."
