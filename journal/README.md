@@ -579,3 +579,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [seal-01](bug-seal-01-discard-skips-a-throttled-end-mark.md) | `recover --discard` passes a late write when its end mark is throttled | fixed |
 | [seal-03](bug-seal-03-block-ended-at-exit-unfences.md) | a block that ends while Python is finalizing lets its programs go | fixed |
 | [seal-04](bug-seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |
+| [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | open |
+| [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |

@@ -11,6 +11,7 @@ Cause: The fix to closer-01 did without the mark, and without any look at its na
 
 Fix: It then lists that name, and refuses if a round has it.
 
-Limit: With `--discard` and no mark, a spare that lands after that look, or that cannot be read then, is still left out.
+Limit: With `--discard` and no mark, a spare that lands after that look, or that cannot be read then, is still left out:
+[coda-01](bug-coda-01-write-saved-after-a-discard.md).
 
 Test: `test_a_recovery_that_does_without_its_end_mark_still_looks_for_a_late_write`.

@@ -1,12 +1,15 @@
 """Open bugs in how a lease's block fences the work that it hands on."""
 
+import os
+import subprocess
 import sys
 import textwrap
 
 import pytest
-from open_bugs import expect, open_bug
+from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
+from bucketlog_lab.store import Fault
 
 KEPT_SYSTEM = """
 import functools, os, sys, bucketlog
@@ -144,3 +147,35 @@ def test_a_faked_os_system_gets_the_command_as_given(outcome):
 @open_bug("handed-11")
 def test_joblibs_workers_can_write_after_an_earlier_block_has_raised(outcome):
     outcome(REUSED_WORKERS, right="saved", wrong="refused")
+
+
+CLOSED_IN_ITS_RELEASE = """
+import signal, subprocess, sys, bucketlog
+db = bucketlog.open(follow=False)
+signal.signal(signal.SIGTERM, lambda *_: db.close())
+with db.lease("x"):
+    late = "import bucketlog; open('gate').read(); bucketlog.open().put('k', 'old holder')"
+    subprocess.Popen([sys.executable, "-c", late])
+    print("held", flush=True)
+    sys.stdin.read()
+"""
+
+
+@open_bug("coda-02", always_shows=False)
+def test_a_release_that_close_overtakes_does_not_let_the_program_of_a_broken_lease_go(cli, store, url, tmp_path):
+    os.mkfifo(gate := cli.folder / "gate")
+    bucketlog.join(url, tmp_path / "other")
+    options = {"command": [sys.executable], "stdin": subprocess.PIPE, "env": store.environ("holder")}
+    holder = cli.start("-c", CLOSED_IN_ITS_RELEASE, **options)
+    holder.stdout.readline()
+    with bucketlog.open(tmp_path / "other", max_staleness=0) as other:
+        store.set_faults([Fault("hang", client="holder")])
+        other.break_lease("x")
+        holder.stdin.close()
+        comes_true(30, lambda: any(store.fired()))
+        holder.terminate()
+        holder.wait(120)
+        store.clear_faults()
+        gate.write_text("")
+        holder.stdout.read()  # until the program has ended too
+        expect(not other.get("k"), "the block's program wrote after its lease was broken")

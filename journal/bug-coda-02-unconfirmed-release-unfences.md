@@ -1,0 +1,14 @@
+# coda-02: a release that is not confirmed lets a broken lease's work go
+
+State: open
+
+Found by: a tester, a model.
+
+Showed: While its holder was throttled, a lease was broken, its block ended, and a signal handler closed the database. A
+program that the block had started then overwrote the next holder's record. 0.2.2 has this too.
+
+Cause: `Block.settle` takes a release that the log never confirmed for proof that the lease was held.
+
+Fix: None was tried, for want of time. Keeping such work fenced would also refuse it after any outage at a release.
+
+Test: `test_a_release_that_close_overtakes_does_not_let_the_program_of_a_broken_lease_go`, expected to fail.
