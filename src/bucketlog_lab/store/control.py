@@ -100,7 +100,7 @@ class StoreControl:
         self._call("configure", {"clock_offset_s": seconds})
 
     def set_bucket_config(self, name: Literal["versioning", "lifecycle"], xml: str | None) -> None:
-        """Set the document that the bucket shows. The store does not act on it."""
+        """Versioning takes effect. Lifecycle rules are only shown."""
         self._request("DELETE" if xml is None else "PUT", f"/{self.bucket}?{name}", (xml or "").encode())
 
     def stats(self, client: str | None = None) -> Stats:

@@ -1,4 +1,4 @@
-"""Buckets, and the configuration documents that they show but do not act on."""
+"""Buckets, and their configuration documents. Lifecycle rules are shown, but not acted on."""
 
 import re
 

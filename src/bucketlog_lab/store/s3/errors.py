@@ -30,6 +30,8 @@ ERRORS: Final = {
     "NoSuchKey": (404, "The specified key does not exist."),
     "NoSuchLifecycleConfiguration": (404, "The lifecycle configuration does not exist."),
     "NoSuchUpload": (404, "The specified upload does not exist."),
+    "NoSuchVersion": (404, "The specified version does not exist."),
+    "MethodNotAllowed": (405, "The specified method is not allowed against this resource."),
     "ConditionalRequestConflict": (409, "A conflicting operation is in progress against this resource."),
     "PreconditionFailed": (412, "At least one of the preconditions you specified did not hold."),
     "InvalidRange": (416, "The requested range is not satisfiable."),

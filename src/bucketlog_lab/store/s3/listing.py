@@ -23,7 +23,7 @@ Item = Listed | str  # an object or a common prefix
 
 async def list_objects(objects: Objects, request: Request) -> Reply:
     query = {"prefix": "", **request.query}
-    max_keys = min(MAX_PAGE_KEYS, parse_count(query.get("max-keys", "1000"), "max-keys"))
+    max_keys = page_size(query)
     start = first_position(query)
     found = scan(objects, request.bucket, query["prefix"], query.get("delimiter"), start, max_keys + 1)
     page = found[: math.ceil(min(len(found), max_keys) * request.page_share)]
@@ -48,6 +48,10 @@ async def list_objects(objects: Objects, request: Request) -> Reply:
     reply = xml_reply("ListBucketResult", "".join(fields) + render(page, encode))
     reply.listed_keys = len(page)
     return reply
+
+
+def page_size(query: dict[str, str]) -> int:
+    return min(MAX_PAGE_KEYS, parse_count(query.get("max-keys", "1000"), "max-keys"))
 
 
 def first_position(query: dict[str, str]) -> bytes:

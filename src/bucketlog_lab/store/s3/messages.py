@@ -29,6 +29,7 @@ class Request(Struct):
     query: dict[str, str] = {}
     kind: str = "GET"  # what it is counted as
     subjects: list[str] = []  # the key, the keys of a batch delete, or a listing's prefix
+    versions: list[str] = []  # of a batch delete, beside each key: the version that it names, or ""
 
     client: str = ""
     now: float = 0.0  # the store's clock when the request takes effect

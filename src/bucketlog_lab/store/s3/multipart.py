@@ -8,7 +8,7 @@ from bucketlog_lab.store.disk.layout import UPLOADS, Change, Entry
 from bucketlog_lab.store.disk.objects import Objects
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Reply, Request, xml_reply
-from bucketlog_lab.store.s3.objects import commit, commit_conditionally, kept_headers
+from bucketlog_lab.store.s3.objects import commit, kept_headers, store
 from bucketlog_lab.store.s3.parsing import parse_count, parse_xml
 
 MIN_PART_BYTES = 5 * 1024 * 1024
@@ -38,9 +38,9 @@ async def complete_upload(objects: Objects, request: Request) -> Reply:
     file, _ = await objects.stage_file(map(objects.read, parts))
     etag = f"{hashlib.md5(b''.join(bytes.fromhex(part.etag) for part in parts)).hexdigest()}-{len(parts)}"
     entry = Entry(etag, sum(part.size for part in parts), int(request.now), marker.headers, file)
-    await commit_conditionally(objects, request, entry)
+    entry = await store(objects, request, entry)
     await discard(objects, request)
-    return xml_reply("CompleteMultipartUploadResult", f'{object_fields(request)}<ETag>"{etag}"</ETag>')
+    return xml_reply("CompleteMultipartUploadResult", f'{object_fields(request)}<ETag>"{entry.etag}"</ETag>')
 
 
 async def abort_upload(objects: Objects, request: Request) -> Reply:

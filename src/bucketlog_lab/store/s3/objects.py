@@ -4,11 +4,14 @@ import re
 from urllib.parse import unquote
 from xml.sax.saxutils import escape
 
-from bucketlog_lab.store.disk.layout import Change, Entry
+from msgspec.structs import replace
+
+from bucketlog_lab.store.disk.layout import DELETE_MARKER, NULL_VERSION, Change, Entry
 from bucketlog_lab.store.disk.objects import Objects
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import FileSlice, Reply, Request, http_date, iso_date, xml_reply
 from bucketlog_lab.store.s3.parsing import parse_xml
+from bucketlog_lab.store.s3.versions import next_version
 
 RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
 KEPT_HEADERS = (
@@ -23,21 +26,35 @@ KEPT_HEADERS = (
 
 async def get_object(objects: Objects, request: Request) -> Reply:
     replaced = None
-    while entry := objects.find(request.bucket, request.key):
+    while (entry := find(objects, request)).etag != DELETE_MARKER:
         try:
             return reply_with(objects, request, entry)
         except FileNotFoundError:
             if entry == replaced:
                 raise
             replaced = entry
-    raise S3Error("NoSuchKey")
+    raise S3Error("MethodNotAllowed")
+
+
+def find(objects: Objects, request: Request) -> Entry:
+    if "versionId" not in request.query:
+        entry, code = objects.find(request.bucket, request.key), "NoSuchKey"
+    else:
+        entry, code = objects.find_version(request.bucket, request.key, request.query["versionId"]), "NoSuchVersion"
+    if entry is None:
+        raise S3Error(code)
+    return entry
+
+
+def version_header(entry: Entry) -> str:
+    return "" if entry.version == NULL_VERSION else f"x-amz-version-id: {entry.version}\r\n"
 
 
 def reply_with(objects: Objects, request: Request, entry: Entry) -> Reply:
     conditions = request.headers
     if "if-match" in conditions and not etag_matches(conditions["if-match"], entry.etag):
         raise S3Error("PreconditionFailed")
-    headers = f'ETag: "{entry.etag}"\r\nLast-Modified: {http_date(entry.modified)}\r\n'
+    headers = f'ETag: "{entry.etag}"\r\nLast-Modified: {http_date(entry.modified)}\r\n{version_header(entry)}'
     if "if-none-match" in conditions and etag_matches(conditions["if-none-match"], entry.etag):
         return Reply(304, headers)
 
@@ -80,35 +97,35 @@ async def put_object(objects: Objects, request: Request) -> Reply:
     if "x-amz-copy-source" in request.headers:
         return await copy_object(objects, request)
     entry = await objects.stage(request.body, request.now, kept_headers(request))
-    await commit_conditionally(objects, request, entry)
-    return Reply(200, f'ETag: "{entry.etag}"\r\n')
+    entry = await store(objects, request, entry)
+    return Reply(200, f'ETag: "{entry.etag}"\r\n{version_header(entry)}')
 
 
 async def copy_object(objects: Objects, request: Request) -> Reply:
-    if any(name.startswith("x-amz-copy-source-") for name in request.headers):
+    path, _, query = request.headers["x-amz-copy-source"].partition("?")
+    if query or any(name.startswith("x-amz-copy-source-") for name in request.headers):
         raise S3Error("NotImplemented")
-    bucket, _, key = unquote(request.headers["x-amz-copy-source"]).removeprefix("/").partition("/")
+    bucket, _, key = unquote(path).removeprefix("/").partition("/")
     if not objects.has_bucket(bucket):
         raise S3Error("NoSuchBucket")
     if not (source := objects.find(bucket, key)):
         raise S3Error("NoSuchKey")
     replace_headers = request.headers.get("x-amz-metadata-directive") == "REPLACE"
     headers = kept_headers(request) if replace_headers else source.headers
-    entry = await objects.stage(objects.read(source), request.now, headers)
-    await commit_conditionally(objects, request, entry)
+    entry = await store(objects, request, await objects.stage(objects.read(source), request.now, headers))
     modified = iso_date(entry.modified)
     return xml_reply("CopyObjectResult", f'<LastModified>{modified}</LastModified><ETag>"{entry.etag}"</ETag>')
 
 
 async def delete_object(objects: Objects, request: Request) -> Reply:
-    await commit_conditionally(objects, request, None)
+    await commit_conditionally(objects, request, deletion(objects, request, [request.query.get("versionId", "")]))
     return Reply(204)
 
 
 async def delete_objects(objects: Objects, request: Request) -> Reply:
     if not any(name.startswith(("content-md5", "x-amz-checksum-")) for name in request.headers):
         raise S3Error("InvalidRequest", "Missing required header for this request: Content-MD5")
-    await commit(objects, Change(request.bucket, request.subjects, None))
+    await commit(objects, deletion(objects, request, request.versions))
     reported = [] if parse_xml(request.body).findtext("{*}Quiet") == "true" else request.subjects
     return xml_reply("DeleteResult", "".join(f"<Deleted><Key>{escape(key)}</Key></Deleted>" for key in reported))
 
@@ -117,10 +134,23 @@ def kept_headers(request: Request) -> str:
     return "".join([f"{name}: {value}\r\n" for name, value in request.headers.items() if name.startswith(KEPT_HEADERS)])
 
 
-async def commit_conditionally(objects: Objects, request: Request, entry: Entry | None) -> None:
+def deletion(objects: Objects, request: Request, versions: list[str]) -> Change:
+    version = next_version(objects, request.bucket)
+    marker = Entry(DELETE_MARKER, 0, int(request.now), version=version) if version else None
+    return Change(request.bucket, request.subjects, None, marker=marker, versions=versions)
+
+
+async def store(objects: Objects, request: Request, staged: Entry) -> Entry:
+    """Make it the request's object, and return it as it is stored."""
+    entry = replace(staged, version=next_version(objects, request.bucket) or NULL_VERSION)
+    await commit_conditionally(objects, request, Change(request.bucket, [request.key], entry))
+    return entry
+
+
+async def commit_conditionally(objects: Objects, request: Request, change: Change) -> None:
     if_match = request.headers.get("if-match")
     if_absent = "if-none-match" in request.headers
-    await commit(objects, Change(request.bucket, [request.key], entry, if_match and if_match.strip('"'), if_absent))
+    await commit(objects, replace(change, if_match=if_match and if_match.strip('"'), if_absent=if_absent))
 
 
 async def commit(objects: Objects, change: Change) -> None:

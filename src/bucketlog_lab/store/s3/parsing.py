@@ -13,6 +13,9 @@ LISTING_PARAMETERS = frozenset(
     {"list-type", "prefix", "delimiter", "max-keys", "start-after", "continuation-token", "marker"}
     | {"encoding-type", "fetch-owner"}
 )
+VERSIONS_PARAMETERS = frozenset(
+    {"versions", "prefix", "delimiter", "max-keys", "key-marker", "version-id-marker", "encoding-type"}
+)
 
 
 def address(request: Request) -> None:
@@ -31,16 +34,22 @@ def address(request: Request) -> None:
     if request.key:
         if len(request.key.encode()) > MAX_KEY_BYTES:
             raise S3Error("KeyTooLongError")
-    elif request.method == "GET" and request.query.keys() - {"x-id"} <= LISTING_PARAMETERS:
+    elif request.method == "GET" and _is_listing(request.query.keys() - {"x-id"}):
         request.kind = "LIST"
         request.subjects = [request.query.get("prefix", "")]
     elif request.method == "POST" and "delete" in request.query:
         request.kind = "DELETE"
 
 
+def _is_listing(parameters: set[str]) -> bool:
+    return parameters <= (VERSIONS_PARAMETERS if "versions" in parameters else LISTING_PARAMETERS)
+
+
 def name_deleted_keys(request: Request) -> None:
     """For a batch delete, once its body has been decoded."""
-    request.subjects = [key.text or "" for key in parse_xml(request.body).iterfind("{*}Object/{*}Key")]
+    named = parse_xml(request.body).findall("{*}Object")
+    request.subjects = [item.findtext("{*}Key", "") for item in named]
+    request.versions = [item.findtext("{*}VersionId", "") for item in named]
     if not 1 <= len(request.subjects) <= MAX_DELETED_KEYS:
         raise S3Error("MalformedXML", f"A batch deletes 1 to {MAX_DELETED_KEYS} keys.")
 

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Final
 
 from bucketlog_lab.store.disk.objects import Objects
-from bucketlog_lab.store.s3 import buckets, listing, multipart
+from bucketlog_lab.store.s3 import buckets, listing, multipart, versions
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.objects import delete_object, delete_objects, get_object, put_object
@@ -17,6 +17,9 @@ ON_OBJECT: Final[dict[str, Operation]] = {
     "HEAD": get_object,
     "PUT": put_object,
     "DELETE": delete_object,
+    "GET versionId": get_object,
+    "HEAD versionId": get_object,
+    "DELETE versionId": delete_object,
     "POST uploads": multipart.create_upload,
     "PUT partNumber uploadId": multipart.upload_part,
     "POST uploadId": multipart.complete_upload,
@@ -48,7 +51,9 @@ async def perform(objects: Objects, request: Request) -> Reply:
 
 def route(request: Request) -> Operation:
     if request.kind == "LIST":
-        return listing.list_objects if request.bucket else buckets.list_buckets
+        if not request.bucket:
+            return buckets.list_buckets
+        return versions.list_versions if "versions" in request.query else listing.list_objects
     if request.kind not in ("GET", "HEAD") and request.headers.get("if-none-match", "*") != "*":
         raise S3Error("NotImplemented", "On a write, If-None-Match can only be *.")
     name = " ".join([request.method, *sorted(request.query.keys() - {"x-id"})]) if request.query else request.method
