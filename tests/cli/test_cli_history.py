@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from bucketlog import HistoryGone
+
 
 @pytest.fixture
 def mistake(teammate):
@@ -102,3 +104,17 @@ def test_dropping_history_leaves_a_commit_in_its_authors_name(cli, teammate, mis
     assert [(it.author, it.message) for it in teammate.log()] == [("ada@desk", "gc: drop the history before commit 2")]
     for words in ["rewind", "--to", "1", "--dry-run"], ["show", "2"], ["revert", "2"], ["scan", "--at", "1"]:
         assert cli.error(*words, code=1)["error"] == "HistoryGone"
+
+
+def test_log_says_where_the_history_ends(cli, teammate, mistake):
+    assert cli("log").err == ""
+    teammate.snapshot()
+    teammate.gc(keep_history=0)
+    teammate.put("a", 6)
+    for words in ["--key", "other"], ["oth"], ["oth", "--since", "60d"], ["--until", "1h"]:
+        assert cli.error("log", *words, code=1)["error"] == "HistoryGone"
+    for words in ["--key", "a"], ["--key", "b"], ["--reverse", "-n", "1"]:
+        assert "no longer keeps the history through commit 2" in cli("log", *words).err
+    assert cli("log", "--after", "2").err == cli("log", "-n", "1").err == ""
+    with pytest.raises(HistoryGone):
+        list(teammate.log(since=time.time() - 3600))

@@ -200,3 +200,60 @@ def test_the_blocking_forms_work_against_a_store(url, tmp_path):
         assert db.keep_up() == []
     with pytest.raises(bucketlog.Conflict, match="healthy"):
         bucketlog.recover(tmp_path)
+
+
+async def store_with_dropped_history(world):
+    """Gives the database, and the times of the dropped commits and of the kept ones."""
+    db = (await world.start("a")).db
+    dropped_at = world.bucket.time() - 5
+    await db.commit(put={"old/k": 1, "both": 1, "erased": 1})
+    await db.delete("erased")
+    await db.snapshot()
+    await db.gc(keep_history=0)
+    await asyncio.sleep(100)
+    kept_at = world.bucket.time() - 5
+    await db.put("both", 2)
+    return db, dropped_at, kept_at
+
+
+@pytest.mark.parametrize("oldest_first", [False, True])
+@virtual
+async def test_dropped_history_is_never_given_as_an_empty_one(oldest_first):
+    with World(tuning=ON_REQUEST) as world:
+        db, dropped_at, kept_at = await store_with_dropped_history(world)
+        filters = {"key": "old/k"}, {"prefix": "old/"}, {"author": "somebody"}, {"key": "both", "until": kept_at}
+        spans = {"since": dropped_at}, {"since": dropped_at, "key": "erased"}, {"until": dropped_at}
+        for query in *filters, *spans:
+            with pytest.raises(HistoryGone, match=r"through commit 2, .*--after 2"):
+                await db.log(**query, oldest_first=oldest_first)
+        for query in filters:
+            assert await db.log(**query, after=2) == await db.log(**query, since=kept_at) == []
+        assert await db.log(key="erased", oldest_first=oldest_first) == []
+        assert [entry.commit for entry in await db.log(key="both", oldest_first=oldest_first)] == [4]
+
+
+@virtual
+async def test_a_span_that_starts_in_dropped_history_gives_its_newest_commits_first():
+    with World(tuning=ON_REQUEST) as world:
+        db, dropped_at, _ = await store_with_dropped_history(world)
+        log = db.log(key="both", since=dropped_at)
+        assert (await anext(log)).commit == 4
+        for _ in range(2):
+            with pytest.raises(HistoryGone):
+                await anext(log)
+        assert len(await db.log(since=dropped_at, limit=1)) == 1
+        with pytest.raises(HistoryGone):
+            await db.log(since=dropped_at, limit=1, oldest_first=True)
+
+
+@virtual
+async def test_a_span_that_is_collected_under_its_reader_does_not_end_as_if_whole():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a"), await world.start("b")
+        await fill(a.db, 60)
+        log = b.db.log(since=0)
+        await anext(log)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        with pytest.raises(HistoryGone):
+            await log

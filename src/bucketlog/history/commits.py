@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections.abc import AsyncGenerator
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from itertools import takewhile
 from typing import Literal
 
@@ -17,6 +17,7 @@ from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
 from bucketlog.history.past import snapshot_for
+from bucketlog.history.reading import DroppedHistory
 from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
 from bucketlog.protocol.frames import Frame, Note
@@ -43,7 +44,11 @@ class Query(Struct, kw_only=True):
 
 
 class CommitLog(reading.Resumable[list[Commit]]):
-    """The commits that match a query, in batches."""
+    """The commits that match a query, in batches.
+
+    It raises `HistoryGone` where it would have to pass dropped history off as holding none: for a span that starts
+    there, and for an empty answer to a filter. Otherwise a query with no start is about the commits that are kept.
+    """
 
     def __init__(self, checkout: Checkout, query: Query) -> None:
         self._checkout = checkout
@@ -51,14 +56,20 @@ class CommitLog(reading.Resumable[list[Commit]]):
         self._query = query
         self._wanted = Wanted.of([query.key], query.author) if query.key else Wanted(query.keys, query.author)
         self._unread: tuple[int, int] | None = None  # the rounds after the first, through the second
+        self._dropped: DroppedHistory | None = None
+        self._has_matched = False
         super().__init__(self._read)
 
     async def _read(self) -> AsyncGenerator[list[Commit], None]:
         """Up to the commit that is newest at first."""
         head, is_forwards = await self._archive.refresh(), self._query.is_forwards
-        after, through = self._unread = self._unread or await self._rounds_to_read(head)
-        # Newest first, the log ends where the history does, even if that is collected under the reader.
-        with suppress(*[] if is_forwards else [HistoryGone]):
+        if self._unread is None:
+            self._dropped = DroppedHistory.of(head) if self._query.after is None else None
+            if is_forwards:
+                self._require_kept_start()
+            self._unread = await self._rounds_to_read(head)
+        after, through = self._unread
+        try:
             async with aclosing(
                 self._archive.rounds(after, through, self._wanted, backwards=not is_forwards)
             ) as frames:
@@ -66,16 +77,37 @@ class CommitLog(reading.Resumable[list[Commit]]):
                     commits = await self._commits_in(frame)
                     self._unread = (frame.round, through) if is_forwards else (after, frame.round - 1)
                     if commits:
+                        self._has_matched = True
                         yield commits if is_forwards else commits[::-1]
+        except HistoryGone:
+            if is_forwards:
+                raise
+            self._dropped = DroppedHistory.of(await self._archive.refresh())  # collected under the reader
+        self._require_kept_start()
+        if self._dropped and not self._has_matched and await self._may_match_only_dropped(self._dropped):
+            raise self._dropped.error()
+
+    def _require_kept_start(self) -> None:
+        if self._dropped and -math.inf < self._query.since <= self._dropped.time:
+            raise self._dropped.error()
+
+    async def _may_match_only_dropped(self, dropped: DroppedHistory) -> bool:
+        """Keys that hold no record have an empty log, since an erased one must look as if it was never written."""
+        query, wanted = self._query, self._wanted
+        if query.since > dropped.time:
+            return False
+        if query.author or query.until < math.inf:
+            return True
+        return wanted.is_narrow and await self._checkout.read(
+            lambda view: any(view.scan(wanted.start, wanted.end)), None
+        )
 
     async def _rounds_to_read(self, head: Head) -> tuple[int, int]:
         query, index, through = self._query, head.index, head.position.round
         after = index.history_round
         if query.after is not None:
             reading.require_made(head, query.after)
-            oldest = index.snapshots[0]
-            started = reading.lineage_started_by(head, oldest.reset_commit)
-            if query.after < (started.fork if started and started.fork else oldest.position).commit:
+            if (dropped := DroppedHistory.of(head)) and query.after < dropped.commit:
                 raise reading.history_gone(head, query.after + 1)
             after = max(after, reading.round_before(head, query.after + 1))
         for segment in takewhile(lambda segment: segment.last_time < query.since, index.segments):

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable
+from datetime import UTC, datetime
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout
@@ -127,6 +128,31 @@ def history_gone(head: Head, commit: int) -> HistoryGone:
         f"The bucket no longer keeps the history at commit {commit}. "
         f"Go on after commit {head.index.snapshots[0].commit} or a later one, or read the records as they are now."
     )
+
+
+class DroppedHistory(NamedTuple):
+    """The newest commit that the bucket no longer keeps, and a time by which it had been made."""
+
+    commit: int
+    time: float
+
+    @classmethod
+    def of(cls, head: Head) -> "DroppedHistory | None":
+        """None if every commit is kept."""
+        oldest = head.index.snapshots[0]
+        started = lineage_started_by(head, oldest.reset_commit)
+        last = started.fork if started and started.fork else oldest.position
+        return cls(last.commit, oldest.position.time) if oldest.position.commit else None
+
+    def __str__(self) -> str:
+        when = datetime.fromtimestamp(self.time, UTC)
+        return f"The bucket no longer keeps the history through commit {self.commit}, or {when:%Y-%m-%dT%H:%M:%SZ}"
+
+    def error(self) -> HistoryGone:
+        return HistoryGone(
+            f"{self}, which may hold commits that were asked for",
+            advice=f"To list only those that are kept, give `--after {self.commit}`, or after={self.commit}.",
+        )
 
 
 async def changes_in(checkout: Checkout, frame: Frame, is_read: Callable[[int, Note], bool] | None = None) -> Changes:

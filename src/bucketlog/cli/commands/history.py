@@ -14,6 +14,7 @@ from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, 
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict
 from bucketlog.history.events import Commit, Difference, Event, LineageChanged, Reverted
+from bucketlog.history.reading import DroppedHistory
 
 _TERMINAL_COMMITS = 20
 _SHOWN_KEYS = 10
@@ -61,6 +62,9 @@ async def log(session: Session) -> None:
             session.note_count(0, "matching commit", db.position.commit, db.position.lineage)
         elif is_a_glance and count == limit:
             console.note(f"Showing {limit} commits; --limit N shows more.")
+        has_met_oldest = after is None and args.since is None and (args.reverse or count != limit)
+        if has_met_oldest and not console.is_json and (dropped := DroppedHistory.of(await checkout_of(db).head())):
+            console.note(f"{dropped}, so earlier commits are not listed.")
 
 
 @takes(_COMMIT, PREFIX, Option("-n --limit N", "at most this many keys", type=whole_number))
