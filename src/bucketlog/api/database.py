@@ -248,6 +248,8 @@ class AsyncDatabase(AsyncWrites):
         `author` is any part of the author's name. `since` and `until` are Unix seconds or datetimes, and count as
         inside. `after` gives the commits after that one, oldest first. `system` adds those that touch only leases and
         jobs. `brief` lists only the first keys of large commits, and spares their download.
+
+        Raises `HistoryGone` if `since` or `after` is before the kept history, or if only dropped commits can match.
         """
         from bucketlog.history.commits import CommitLog, Query
 
@@ -491,9 +493,11 @@ class AsyncDatabase(AsyncWrites):
         A path is replaced only once they all are written.
         """
         from bucketlog.snapshots.folding import in_thread
-        from bucketlog.transfer.exporting import replacing, write_lines
+        from bucketlog.transfer.exporting import replacing, require_json_lines_name, write_lines
         from bucketlog.transfer.source import require_binary
 
+        if isinstance(file, str | os.PathLike):
+            require_json_lines_name(Path(file))
         checkout = self._checkout
         if at is None and self._max_staleness is None:
             scan = View(await checkout.view_to_rescue(), checkout.note_damage).scan(prefix)

@@ -14,6 +14,7 @@ from typing import IO, Final, cast
 from msgspec import json
 
 from bucketlog.environment import Environment
+from bucketlog.errors import InvalidInput
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
@@ -21,6 +22,20 @@ from bucketlog.local.workers import raise_if_stopped
 _ESCAPED: Final = bytes(range(32)) + b'"\\'
 _DESCRIPTOR: Final = re.compile(r"/dev/std(out|err)|/(dev|proc/[^/]+)/fd/[0-9]+")
 _GZIP_LEVEL: Final = 1  # higher levels take several times as long as the export itself
+_OTHER_FORMAT: Final = re.compile(
+    r"\.(csv|tsv|tab|psv|parquet|parq|pq|arrow|feather|ipc|orc|avro|xlsx?|ods|xml|html?|ya?ml|toml|sql|sqlite3?|db|duckdb"
+    r"|bson|msgpack|pkl|pickle|tar|tgz|zip|7z|zstd?|bz2|xz|lzma|lz4|br|snappy|gzip)(\.gz)?\Z",
+    re.IGNORECASE,
+)
+
+
+def require_json_lines_name(path: Path) -> None:
+    """Other programs, and `import`, would go by the name."""
+    if other := _OTHER_FORMAT.search(path.name):
+        raise InvalidInput(
+            f"An export is JSON Lines, plain or gzipped, and not {other[0]}, so nothing was written. "
+            "Give a name that ends in .jsonl or .jsonl.gz."
+        )
 
 
 def write_lines(batches: Iterable[Columns], stream: IO[bytes], stop: threading.Event) -> int:
@@ -71,7 +86,7 @@ def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
                 stream: IO[bytes] = files.enter_context(draft.open("ab" if is_special else "wb"))
                 if not is_special and target.exists():
                     os.chmod(draft, target.stat().st_mode)
-                if path.suffix == ".gz":
+                if path.suffix.lower() == ".gz":
                     stream = cast(IO[bytes], files.enter_context(gzip.GzipFile("", "wb", _GZIP_LEVEL, stream, mtime=0)))
                 yield stream
             if not is_special:

@@ -1,0 +1,39 @@
+"""An exported file is what its name says."""
+
+import gzip
+
+import pytest
+
+from bucketlog import InvalidInput
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+LINE = b'{"key":"k","value":1}\n'
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+@pytest.mark.parametrize("name", ["f.csv", "F.TSV", "f.csv.gz", "f.parquet", "f.xlsx", "f.jsonl.zst", "f.tar.gz"])
+@virtual
+async def test_the_name_of_another_format_is_refused_before_anything_is_touched(world, tmp_path, name):
+    db = (await world.start("a")).db
+    (folder := tmp_path / "out").mkdir()
+    (path := folder / name).write_text("old")
+    world.bucket.inject("outage")
+    for file in path, str(path):
+        with pytest.raises(InvalidInput, match=r"is JSON Lines.*\.jsonl"):
+            await db.export(file)
+    assert (list(folder.iterdir()), path.read_text()) == ([path], "old")
+
+
+@pytest.mark.parametrize("name", ["f", "f.jsonl", "f.json", "f.csv.jsonl", "f.2027-01-31", "f.gz", "F.JSONL.GZ"])
+@virtual
+async def test_any_other_name_gets_json_lines(world, tmp_path, name):
+    db = (await world.start("a")).db
+    await db.put("k", 1)
+    await db.export(path := tmp_path / name)
+    assert (gzip.decompress if name.lower().endswith(".gz") else bytes)(path.read_bytes()) == LINE
