@@ -33,6 +33,10 @@ def test_a_byte_order_mark_and_crlf_change_nothing(tmp_path):
         (b"[jobs.a]\ncommand = ['x']\nattempts = 0", r"\[jobs.a\]: `attempts`"),
         (b"[jobs.a]\ncommand = ['x']\ntimeout = '5m'", "`timeout` must be a number"),
         (b"[jobs.a]\ncommand = ['x']\nschedule = '0 25 * * *'", "not a cron schedule"),
+        *(
+            (b"[jobs.a]\ncommand = ['x']\nschedule = '%b'" % schedule, r"\[jobs.a\].*five or six fields")
+            for schedule in (b"", b"@reboot", b"daily", b"@every 5m", b"0 2 *", b"0 0 2 * * * 2027")
+        ),
         (b"[jobs.a]\ncommand = ['x']\nschedule = '@daily'\ntimezone = 'Mars'", "no time zone"),
         (b"[jobs.a]\ncommand = ['x']\nschedule = '@daily'\nargs = 2027-01-01", "not a JSON document"),
     ],

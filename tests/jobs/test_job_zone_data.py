@@ -8,6 +8,7 @@ import pytest
 from msgspec import Raw
 
 from bucketlog.jobs import cron, ledger, marks
+from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.schedules import ScheduleRecord, ScheduleTerms, Standing
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
@@ -52,3 +53,20 @@ def test_other_zone_data_neither_repeats_a_slot_on_resuming_nor_takes_it_for_a_w
     assert cron.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
     terms = ScheduleTerms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
     assert Standing(ScheduleRecord(terms), mark).moved_after() <= nine
+
+
+@pytest.mark.parametrize(("given", "name"), [("utc", "UTC"), ("europe/PARIS", "Europe/Paris")])
+def test_a_zone_in_the_wrong_case_is_stored_as_every_machine_knows_it(given, name):
+    assert ScheduleTerms.of(JobDefinition(command=["x"], schedule="@daily", timezone=given)).timezone == name
+    assert cron.next_slot("@daily", given, 0) == cron.next_slot("@daily", name, 0)  # as an older release stored it
+
+
+@pytest.mark.parametrize("start", ["2027-03-11T20:10Z", "2027-11-04T20:10Z"])
+@pytest.mark.parametrize("schedule", ["30 1 * * *", "30 2 * * *", "15 30 1 * * *", "15,45 30 2 * * *", "0 0 1-3 * * *"])
+def test_the_slot_before_each_is_the_one_that_ran_through_a_change_of_clocks(schedule, start):
+    zone = "America/Los_Angeles"
+    slot = cron.next_slot(schedule, zone, datetime.fromisoformat(start).timestamp())
+    for _ in range(20):
+        following = cron.next_slot(schedule, zone, slot)
+        assert cron.previous_slot(schedule, zone, following) == slot
+        slot = following

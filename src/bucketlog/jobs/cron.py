@@ -5,7 +5,8 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from datetime import timezone as fixed_zone
-from functools import lru_cache
+from functools import cache, lru_cache
+from importlib.resources import files
 from itertools import takewhile
 from typing import Final
 from zoneinfo import ZoneInfo
@@ -34,13 +35,29 @@ def require_schedule(schedule: object, timezone: object) -> None:
     if not isinstance(schedule, str) or not isinstance(timezone, str):
         raise InvalidInput('`schedule` and `timezone` must be text, such as "0 2 * * *" and "Europe/Paris".')
     try:
-        ZoneInfo(timezone)
+        _zone(timezone)
     except (KeyError, ValueError, OSError):
         raise InvalidInput(f'There is no time zone {timezone!r}. Use a name like "Europe/Paris".') from None
     try:
+        if len(fields(schedule)) != 6:
+            raise ValueError(f"it must have five or six fields, or be one of {', '.join(_NICKNAMES)}")
         next_slot(schedule, timezone, 0)
     except (CronSimError, ValueError) as error:
         raise InvalidInput(f'{schedule!r} is not a cron schedule like "0 2 * * *": {error}.') from None
+
+
+def zone_name(timezone: str) -> str:
+    """As the zone data spells it. A disk that ignores case, as a Mac's does, finds "utc" too, and others do not."""
+    return _zone_names().get(timezone.casefold(), timezone)
+
+
+@cache
+def _zone_names() -> dict[str, str]:
+    return {name.casefold(): name for name in files("tzdata").joinpath("zones").read_text().split()}
+
+
+def _zone(timezone: str) -> ZoneInfo:
+    return ZoneInfo(zone_name(timezone))
 
 
 @lru_cache(maxsize=4096)
@@ -50,10 +67,10 @@ def next_slot(schedule: str, timezone: str, after: float) -> float:
 
 @lru_cache(maxsize=4096)
 def previous_slot(schedule: str, timezone: str, before: int) -> int | None:
-    if _follows_real_time(schedule) or len(_expression(schedule).split()) > 5:
+    if _follows_real_time(schedule):
         return next(_in_real_time(schedule, timezone, before, -1), None)
-    moments = CronSim(_expression(schedule), datetime.fromtimestamp(before, ZoneInfo(timezone)), reverse=True)
-    return next((slot for moment in moments if (slot := int(moment.timestamp())) < before), None)
+    earlier = _at_fixed_times(schedule, timezone, before + 60, reverse=True)
+    return next((slot for slot in earlier if slot < before), None)
 
 
 @lru_cache(maxsize=256)
@@ -113,15 +130,19 @@ def _slots_after(schedule: str, timezone: str, after: float) -> Iterator[int]:
     if _follows_real_time(schedule):
         yield from _in_real_time(schedule, timezone, math.floor(after), 1)
         return
-    # The library runs a fixed time once through a change of the clocks only if it is given five fields.
-    start = datetime.fromtimestamp(after - 60, ZoneInfo(timezone))
-    minutes, seconds = CronSim(" ".join(fields(schedule)[1:]), start), CronSim(_expression(schedule), start).seconds
-    slots = (int(moment.timestamp()) + second for moment in minutes for second in sorted(seconds))
-    for slot in slots:
+    for slot in _at_fixed_times(schedule, timezone, after - 60):
         # From inside a repeated hour, the library can answer with that hour's first pass.
         if slot > after:
             after = slot
             yield slot
+
+
+def _at_fixed_times(schedule: str, timezone: str, start: float, *, reverse: bool = False) -> Iterator[int]:
+    """The library runs a fixed time once through a change of the clocks only if it is given five fields."""
+    local = datetime.fromtimestamp(start, _zone(timezone))
+    minutes = CronSim(" ".join(fields(schedule)[1:]), local, reverse=reverse)
+    seconds = sorted(CronSim(_expression(schedule), local).seconds, reverse=reverse)
+    return (int(moment.timestamp()) + second for moment in minutes for second in seconds)
 
 
 def _in_real_time(schedule: str, timezone: str, start: int, step: int) -> Iterator[int]:
@@ -198,8 +219,8 @@ def _own_instant(schedule: str, timezone: str, mark: Mark) -> int:
     if runs_every_hour(schedule) or _utc_offset_s(timezone, mark.slot) == mark.utc_offset_s:
         return mark.slot
     local = datetime.fromtimestamp(mark.slot + mark.utc_offset_s, UTC)
-    return int(local.replace(tzinfo=ZoneInfo(timezone)).timestamp())
+    return int(local.replace(tzinfo=_zone(timezone)).timestamp())
 
 
 def _utc_offset_s(timezone: str, time: float) -> int:
-    return int((datetime.fromtimestamp(time, ZoneInfo(timezone)).utcoffset() or timedelta()).total_seconds())
+    return int((datetime.fromtimestamp(time, _zone(timezone)).utcoffset() or timedelta()).total_seconds())
