@@ -88,8 +88,12 @@ class TableSet:
 
 
 def _remove_own(path: Path, pid: int) -> None:
+    """A finalizer can run in the middle of any import, so it cannot use `remove_tree`, which imports."""
     if pid == os.getpid():  # not in a forked child
-        remove_tree(path)
+        with suppress(OSError):  # a sweep takes whatever is left
+            for name in os.listdir(path):
+                (path / name).unlink(missing_ok=True)
+            path.rmdir()
 
 
 def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
