@@ -172,3 +172,17 @@ async def test_a_runner_at_max_jobs_leaves_the_line_and_takes_no_next_step(world
     assert ((await runner.working).done, sorted(starts.ids)) == (2, ["long", "short"])
     with pytest.raises(InvalidInput, match="max_jobs"):
         await runner.db.work(starts.definition(), max_jobs=0)
+
+
+@virtual
+async def test_every_call_shows_a_job_in_the_queue_that_its_definition_gives_it(world, starts):
+    db = (await world.start("a")).db
+    assert (await db.jobs.submit("job", "early")).queue is None
+    await db.apply(starts.definition(queue="gpu"))
+    assert (await db.jobs.submit("job", "own", queue="cpu")).queue == "cpu"
+    jobs = [await db.jobs.submit("job", "one"), await db.jobs.submit("job", "one"), await db.jobs.show("early")]
+    jobs += [await db.jobs.cancel("one"), await db.jobs.retry("one"), await db.jobs.wait("one", 0)]
+    jobs += [*await db.jobs.cancel_many(id_prefix="one"), *await db.jobs.retry_many("cancelled")]
+    await db.work(starts.definition(queue="gpu"), queues=["gpu"], until_idle=True)
+    jobs += await db.jobs.list("done")
+    assert [job.queue for job in jobs] == ["gpu"] * 10

@@ -50,6 +50,7 @@ class AsyncJobLedger:
 
         from bucketlog.jobs import keys, ledger
         from bucketlog.jobs import submit as submissions
+        from bucketlog.jobs.queues import Survey
 
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
@@ -57,9 +58,11 @@ class AsyncJobLedger:
         [id] = jobs
         await checkout.settle_doubts()
         request = await submissions.dated_addition(checkout, jobs, self._database._max_staleness or 0)
+        route = None
 
         def plan(view: LocalView) -> Request | None:
-            nonlocal request
+            nonlocal request, route
+            route = jobs[id].queue or Survey(view, 0).route_of(jobs[id].name)
             request = submissions.adding(view, jobs, checkout.client.clock.latest())
             return replace(request, message=f"submit job {id}") if request.writes.keys else None
 
@@ -68,7 +71,7 @@ class AsyncJobLedger:
         ):
             written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
             entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
-            return replace(entry.show(checkout.client.time()), created=True)
+            return replace(entry.show(checkout.client.time()), queue=route, created=True)
         # It may be pruned between the two reads.
         return await self._load(id, max_staleness=0) or await self.submit(
             name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
@@ -117,21 +120,21 @@ class AsyncJobLedger:
 
     async def _in_full(self, job: Job | None) -> Job | None:
         from bucketlog.jobs.output import with_output
-        from bucketlog.jobs.queues import Survey
 
-        if job is None:
-            return None
-        checkout = self._database._checkout
-        explained = await checkout.read(lambda view: Survey(view, checkout.client.time()).explained(job), None)
-        return await with_output(checkout, explained)
+        return job and await with_output(self._database._checkout, job)
 
     async def _load(self, id: str, max_staleness: float | None) -> Job | None:
         from bucketlog.jobs import ledger, model
+        from bucketlog.jobs.queues import Survey
 
         checkout = self._database._checkout
         id = model.require_id(id)
-        entry = await checkout.read(lambda view: ledger.load(view, id), max_staleness)
-        return entry.show(checkout.client.time()) if entry else None
+
+        def shown(view: LocalView) -> Job | None:
+            entry, now = ledger.load(view, id), checkout.client.time()
+            return entry and Survey(view, now).explained(entry.show(now))
+
+        return await checkout.read(shown, max_staleness)
 
     async def wait(self, id: str, timeout: float | None = None) -> Job | None:
         """The job once it has ended, or as it stands after the timeout."""

@@ -118,8 +118,8 @@ class Activity(logging.Handler):
             self._leases_seen = now, counts
 
     def _read_jobs(self, view: LocalView) -> tuple[dict[str, int], list[Job]]:
-        now = self._checkout.client.time()
-        jobs = [entry.show(now) for id in self._job_ids if (entry := ledger.load(view, id))]
+        survey = Survey(view, now := self._checkout.client.time())
+        jobs = [survey.explained(entry.show(now)) for id in self._job_ids if (entry := ledger.load(view, id))]
         return count_unfinished_jobs(view), jobs
 
     async def _read_failures(self, commit: int) -> list[Job]:

@@ -120,9 +120,12 @@ class JobClaim(Struct, frozen=True, array_like=True, gc=False):
     attempts: int
     keep_days: float
     first_generation: int = 0  # the one that the job was given; 0 if that is still the claim's version
+    queue: str | None = None
+    priority: int | None = None
 
     def attempt(self, outcome: Outcome, ended_at: float | None, **details: Any) -> Attempt:
         ended_at = ended_at and round(max(ended_at, self.started_at), 3)
+        details |= {"queue": self.queue, "priority": self.priority}
         return Attempt(self.runner, self.first_generation, self.started_at, ended_at, outcome, **details)
 
 
@@ -157,13 +160,17 @@ class JobEntry(Struct, frozen=True):
         return job.moved(move, now, is_claimed=self.is_held)
 
     def show(self, now: float) -> Job:
+        """As its own records tell of it. `Survey.explained` adds what only the rest of the ledger can."""
         job = self.settled(now)
         state, attempts = job.state, job.attempts
         if self.claim and self.is_held:
             state = "running" if state == "pending" else state
             attempts = [*attempts, self.claim.attempt("running", None)]
         args, commit = decode_value(job.args), max(self.version, self.generation)
-        terms = job.queue, job.priority, job.submitted_at, job.due_at if job.state == "pending" else None
+        queue, priority = job.queue, job.priority
+        if attempts and state != "pending":
+            queue, priority = queue or attempts[-1].queue, attempts[-1].priority if priority is None else priority
+        terms = queue, priority, job.submitted_at, job.due_at if job.state == "pending" else None
         return Job(self.id, job.name, args, state, *terms, commit, attempts, False, job.after, job.when, job.reason)
 
 

@@ -18,6 +18,7 @@ from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
 from bucketlog.jobs.listing import entries, read_whole_ledger, require_state
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job
+from bucketlog.jobs.queues import Survey
 from bucketlog.jobs.states import Move
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.proposals import Request
@@ -139,7 +140,8 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
             changed, left, size = changed + batch, left[size:], min(2 * size, _BATCH_JOBS)
 
     def shown(view: LocalView) -> list[Job]:
-        return [entry.show(clock.time()) for id in changed if (entry := ledger.load(view, id))]
+        survey = Survey(view, now := clock.time())
+        return [survey.explained(entry.show(now)) for id in changed if (entry := ledger.load(view, id))]
 
     return await read_whole_ledger(checkout, shown, None)
 

@@ -38,6 +38,8 @@ class Attempt(Struct, frozen=True):
     output: str = ""  # the end of it, which only `show` and `wait` give: the log never holds it
     error: str = ""
     is_output_shared: bool = False  # otherwise only its runner's checkout has it
+    queue: str | None = None  # that it was taken from. An attempt from before 0.3.0 has neither this nor a priority
+    priority: int | None = None
 
 
 class Job(Struct, frozen=True):
@@ -47,8 +49,8 @@ class Job(Struct, frozen=True):
     name: str
     args: Any
     state: JobState
-    queue: str | None  # None leaves it to the job's definition, as does a priority of None
-    priority: int | None
+    queue: str | None  # where it waits, or last ran. None if it was given none, and no definition has its name yet
+    priority: int | None  # None while it is left to the definition of whichever runner starts it
     submitted_at: float
     due_at: float | None  # it does not start sooner
     commit: int  # its last change

@@ -35,6 +35,7 @@ class Survey:
     def __init__(self, view: LocalView, now: float) -> None:
         self._view, self._now = view, now
         self._runner_reasons: dict[Lane, str] = {}
+        self._routes: dict[str, str | None] = {}
 
     @cached_property
     def claims(self) -> dict[str, JobClaim]:
@@ -54,7 +55,14 @@ class Survey:
         return {hash.decode(): ledger.decode(value, Capabilities) for hash, value, _ in rows}
 
     def explained(self, job: Job) -> Job:
+        """With its name's queue if it has no other, and the reason why it is pending."""
+        job = replace(job, queue=job.queue or self.route_of(job.name))
         return replace(job, reason=self._reason(job)) if job.state == "pending" else job
+
+    def route_of(self, name: str) -> str | None:
+        if name not in self._routes:
+            self._routes[name] = routes.queue_of(self._view, name, self.capabilities.values())
+        return self._routes[name]
 
     def held(self) -> Iterator[JobEntry]:
         """The pending jobs that runners cannot see. A hold may have outlived its job."""
@@ -118,7 +126,7 @@ class Survey:
 
     def _queue_of(self, lane: Lane) -> str:
         """One that was submitted without a queue has its name's."""
-        return lane[1] or routes.queue_of(self._view, lane[0], self.capabilities.values()) or DEFAULT_QUEUE
+        return lane[1] or self.route_of(lane[0]) or DEFAULT_QUEUE
 
     def _load(self, ids: Iterable[str]) -> Iterator[JobEntry]:
         return (entry for id in ids if (entry := ledger.load(self._view, id)))
