@@ -177,6 +177,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-29](bug-wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
 | [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
 | [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
+| [wrong-32](bug-wrong-32-dropped-history-shown-as-empty.md) | `log` takes dropped history for an empty one | fixed |
+| [wrong-35](bug-wrong-35-job-shows-no-queue.md) | a job that its definition puts in a queue is shown with none | fixed |
+| [wrong-36](bug-wrong-36-export-to-a-csv-name.md) | `export -o f.csv` writes JSON Lines | fixed |
 | [job-01](bug-job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
 | [job-02](bug-job-02-patches-stop-the-store.md) | 300 small patches of one large record stop the store, and end runners | fixed |
 | [job-03](bug-job-03-result-raises.md) | a generator in a result ends the runner | fixed |
@@ -213,6 +216,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-34](bug-job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
 | [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
 | [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
+| [job-37](bug-job-37-zone-in-the-wrong-case.md) | a zone's name in the wrong case stops its schedule on Linux | fixed |
 | [leak-01](bug-leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
 | [leak-02](bug-leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
 | [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
@@ -260,6 +264,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-28](bug-hang-28-root-in-a-services-checkout.md) | one user's files shut another out of a checkout | fixed |
 | [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
+| [hang-33](bug-hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | fixed |
 | [other-03](bug-other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
@@ -288,6 +293,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
+| [other-34](bug-other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
 | [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
 | [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
 | [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
@@ -581,3 +587,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [seal-04](bug-seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |
 | [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | open |
 | [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |
+| [slots-01](bug-slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |

@@ -47,7 +47,6 @@ Testers and developers, all models, left these, from reading the code unless it 
 - A backup onto an existing one does not notice a lifecycle rule that was added later.
 - Spares may pile up where only short commands run. Two unsealed rounds by 0.2.0 put later spares out of `recover`'s reach.
 - `test_a_lock_gets_no_reprieve` rests on the phase of the sweeps, and fails on 4 of 30 other seeds.
-- `cron.previous_slot` is wrong for six-field fixed times at a change of clocks, when called directly.
 - `upgrade` may never prove a holder dead while listings take over a third of its TTL.
 - Four virtual-clock tests pass by a thin margin, and failed while a join drew one more random number:
   `test_a_read_on_a_full_link_waits_for_one_poll_and_not_two`, `test_a_roll_call_waits_for_a_fleet_that_polls_slowly`,

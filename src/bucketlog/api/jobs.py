@@ -132,7 +132,7 @@ class AsyncJobLedger:
 
         def shown(view: LocalView) -> Job | None:
             entry, now = ledger.load(view, id), checkout.client.time()
-            return entry and Survey(view, now).explained(entry.show(now))
+            return Survey(view, now).explained(entry.show(now)) if entry else None
 
         return await checkout.read(shown, max_staleness)
 
