@@ -1,7 +1,7 @@
 import socket
 
 import pytest
-from bucket.scripted_server import KEYS, reply
+from bucket.scripted_server import KEYS, refusal, reply
 
 from bucketlog.bucket.doctor import Severity, diagnose
 from bucketlog.environment import Environment
@@ -9,7 +9,10 @@ from bucketlog_lab.store import READ_ONLY_CLIENT, Fault
 
 VERSIONED = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 RULE = "<LifecycleConfiguration><Rule><Status>{}</Status><Filter>{}</Filter>{}</Rule></LifecycleConfiguration>"
-EXPIRY = "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"
+EXPIRY = (
+    "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"
+    "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
+)
 
 
 @pytest.fixture(autouse=True)
@@ -27,14 +30,14 @@ async def test_a_healthy_store_has_no_problem_and_is_left_as_it_was(store, url):
     store.set_faults([Fault("internal", count=2), Fault("lost_reply", method="PUT", count=1)])
     findings = await diagnose(url, Environment(), 60)
     assert [finding.check for finding in findings if finding.severity is Severity.OK] == [
-        *("endpoint", "clock", "list", "read", "write", "conditions", "versioning")
+        *("endpoint", "clock", "list", "read", "write", "folders", "conditions", "lifecycle", "versioning")
     ]
     assert store.list(f"{url}/") == [f"{url}/head"]
 
 
 async def test_read_only_is_a_valid_state(store, url):
     findings = await diagnose(url, Environment(), 60, store.environ(READ_ONLY_CLIENT))
-    assert {finding.severity for finding in findings} == {Severity.OK}
+    assert {it.check: it.severity for it in findings if it.severity is not Severity.OK} == {"conditions": "unknown"}
     assert any("read-only" in finding.summary for finding in findings)
 
 
@@ -110,15 +113,22 @@ async def test_a_prefix_without_a_store(url):
     ],
     ids=lambda _: "",
 )
-async def test_a_versioned_bucket_needs_a_rule_that_covers_the_store(store, url, lifecycle, expected):
+async def test_a_versioned_bucket_needs_a_rule_that_covers_the_store(store, url, front, lifecycle, expected):
     store.set_bucket_config("versioning", VERSIONED)
     store.set_bucket_config("lifecycle", lifecycle)
-    assert list(await problems(url)) == expected
+    unlocked = front({"object-lock=": refusal(404, "ObjectLockConfigurationNotFoundError")})
+    assert list(await problems(url, store.environ() | unlocked)) == expected
 
 
 @pytest.mark.parametrize("folder", ["lineages", "inbox", "leases", "census", "output", "runners"])
-@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+@pytest.mark.parametrize("method", ["PUT", "DELETE", "GET", "LIST"])
 async def test_a_policy_that_lacks_a_folder(store, url, folder, method):
     store.set_faults([Fault("denied", method=method, prefix=f"{url}/{folder}/")])
     found = await problems(url)
     assert list(found) == ["error folders"] and f" {folder}/" in found["error folders"]
+
+
+async def test_a_folder_that_gives_no_answer_is_unknown(store, url):
+    store.set_faults([Fault("internal", method="PUT", prefix=f"{url}/output/")])
+    findings = await diagnose(url, Environment(), 5)
+    assert [finding.severity for finding in findings if finding.check == "folders"] == [Severity.UNKNOWN]

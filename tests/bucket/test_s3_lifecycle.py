@@ -1,8 +1,5 @@
 """No store is put where a lifecycle rule would take it away, and `doctor` finds a rule that came later."""
 
-import http.client
-from urllib.parse import urlsplit
-
 import pytest
 from bucket.scripted_server import refusal, reply
 
@@ -17,6 +14,7 @@ RULE = (
 EXPIRES = "<Expiration><Days>30</Days></Expiration>"
 MOVES_TO = "<Transition><Days>30</Days><StorageClass>{}</StorageClass></Transition>"
 OLD_VERSIONS = "<NoncurrentVersionExpiration><NoncurrentDays>{}</NoncurrentDays></NoncurrentVersionExpiration>"
+MARKERS = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
 LOCK = "<ObjectLockConfiguration><Rule><DefaultRetention>{}</DefaultRetention></Rule></ObjectLockConfiguration>"
 EXPIRATION = 'expiry-date="Fri, 05 Feb 2027 00:00:00 GMT", rule-id="tidy"'
 
@@ -24,28 +22,6 @@ EXPIRATION = 'expiry-date="Fri, 05 Feb 2027 00:00:00 GMT", rule-id="tidy"'
 async def problems(url, environ=None):
     findings = await diagnose(url, Environment(), 60, environ)
     return {f"{each.severity} {each.check}": each.summary for each in findings if each.severity is not Severity.OK}
-
-
-@pytest.fixture
-def front(store, serve):
-    """Starts a server before the test store, which adds headers to each reply and answers some queries itself."""
-
-    def start(answers, **extra):
-        def answer(request):
-            if own := answers.get(request.target.partition("?")[2]):
-                return own
-            connection = http.client.HTTPConnection(urlsplit(store.endpoint).netloc)
-            connection.request(request.method, request.target, request.body, dict(request.headers))
-            with connection.getresponse() as said:
-                headers = {name.lower().replace("-", "_"): value for name, value in said.getheaders()}
-                whole = reply(said.status, said.read(), **headers, **extra)
-            connection.close()
-            return whole
-
-        endpoint = serve(answer).endpoint
-        return {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
-
-    return start
 
 
 @pytest.mark.parametrize(
@@ -95,7 +71,58 @@ async def test_replies_give_away_a_rule_that_may_not_be_read(store, url, front, 
 )
 async def test_old_versions_that_are_kept_for_long_are_reported(store, url, front, days, retention, words):
     store.set_bucket_config("versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-    store.set_bucket_config("lifecycle", RULE.format("Enabled", "", OLD_VERSIONS.format(days)))
+    store.set_bucket_config("lifecycle", RULE.format("Enabled", "", OLD_VERSIONS.format(days) + MARKERS))
     variables = front({"object-lock=": reply(200, LOCK.format(retention).encode())})
     found = (await problems(url, store.environ() | variables)).get("warning versioning")
     assert words in found if words else found is None
+
+
+VERSIONING = "<VersioningConfiguration><Status>{}</Status></VersioningConfiguration>"
+TIDY = OLD_VERSIONS.format(1) + MARKERS
+NO_LOCK = {"object-lock=": refusal(404, "ObjectLockConfigurationNotFoundError")}
+
+
+@pytest.mark.parametrize("status", ["Enabled", "Suspended"])
+@pytest.mark.parametrize(
+    ("action", "words"),
+    [
+        (TIDY, None),
+        (MARKERS, "erased values"),
+        (
+            TIDY.replace("</NoncurrentDays>", "</NoncurrentDays><NewerNoncurrentVersions>3</NewerNoncurrentVersions>"),
+            "all of",
+        ),
+        (OLD_VERSIONS.format(1), "delete markers"),
+    ],
+    ids=["tidy", "no expiry", "spares the newest", "leaves markers"],
+)
+async def test_a_bucket_that_was_ever_versioned_must_drop_all_that_is_old(store, url, front, status, action, words):
+    answers = {
+        "versioning=": reply(200, VERSIONING.format(status).encode()),
+        "lifecycle=": reply(200, RULE.format("Enabled", "", action).encode()),
+    }
+    found = await problems(url, store.environ() | front(answers | NO_LOCK))
+    assert words in found["warning versioning"] if words else list(found) == ["warning read"]
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [refusal(403, "AccessDenied"), refusal(501, "NotImplemented"), reply(404, b"nginx"), reply(200, b"<html/>")],
+    ids=["denied", "not implemented", "a stranger's 404", "a stranger's page"],
+)
+@pytest.mark.parametrize(
+    ("setting", "checks"),
+    [("versioning", ["versioning"]), ("object-lock", ["versioning"]), ("lifecycle", ["lifecycle", "versioning"])],
+)
+async def test_a_setting_that_cannot_be_read_is_unknown(store, url, front, setting, checks, answer):
+    answers = {
+        "versioning=": reply(200, VERSIONING.format("Enabled").encode()),
+        "lifecycle=": reply(200, RULE.format("Enabled", "", TIDY).encode()),
+    }
+    found = await problems(url, store.environ() | front(answers | NO_LOCK | {f"{setting}=": answer}))
+    assert list(found) == ["warning read", *(f"unknown {check}" for check in checks)]
+
+
+async def test_intelligent_tiering_may_archive(store, url):
+    store.set_bucket_config("lifecycle", RULE.format("Enabled", "", MOVES_TO.format("INTELLIGENT_TIERING")))
+    assert "Intelligent-Tiering" in (await problems(url))["unknown lifecycle"]

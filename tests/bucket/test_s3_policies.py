@@ -29,11 +29,11 @@ def client(service, minio):
     return boto3.Session().client(service, endpoint_url=minio.endpoint, region_name="us-east-1")
 
 
-def environ_under(policy, minio, prefix):
+def environ_under(policy, minio, prefix, bucket=None):
     keys = client("sts", minio).assume_role(
         RoleArn="arn:aws:iam::123456789012:role/any",
         RoleSessionName="test",
-        Policy=published(policy, minio.bucket, prefix),
+        Policy=published(policy, bucket or minio.bucket, prefix),
     )["Credentials"]
     return minio.environ() | {
         "AWS_ACCESS_KEY_ID": keys["AccessKeyId"],
@@ -73,7 +73,8 @@ async def test_a_reader_can_only_read(minio, prefix, open_bucket):
         assert (await bucket.put(f"{folder}/a", b"x", replaces=CREATE, **WAIT)).hint is Hint.DENIED
         assert (await bucket.delete([f"{folder}/a"], **WAIT)).hint is Hint.DENIED
     findings = await diagnose(bucket.url, Environment(), 60, environ)
-    assert {finding.severity for finding in findings} == {Severity.OK}
+    others = {finding.check: finding.severity for finding in findings if finding.severity is not Severity.OK}
+    assert others == dict.fromkeys(["conditions", "lifecycle", "versioning"], Severity.UNKNOWN)
     assert any("read-only" in finding.summary for finding in findings)
 
 
@@ -94,3 +95,12 @@ async def test_the_lifecycle_rule_satisfies_the_doctor(minio, prefix):
     rule = json.loads(published("lifecycle", name, prefix))
     s3.put_bucket_lifecycle_configuration(Bucket=name, LifecycleConfiguration=rule)
     assert "a rule expires" in (await diagnose(f"s3://{name}/{prefix}", Environment(), 60))[-1].summary
+
+
+async def test_a_writer_may_see_object_lock(minio, prefix):
+    s3, name = client("s3", minio), f"locked-{os.urandom(4).hex()}"
+    s3.create_bucket(Bucket=name, ObjectLockEnabledForBucket=True)
+    lock = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 365}}}
+    s3.put_object_lock_configuration(Bucket=name, ObjectLockConfiguration=lock)
+    findings = await diagnose(f"s3://{name}/{prefix}", Environment(), 60, environ_under("writer", minio, prefix, name))
+    assert "Object Lock keeps every old version for 365 days" in findings[-1].summary

@@ -28,6 +28,7 @@ from bucketlog.bucket.interface import (
     Stored,
     Unknown,
 )
+from bucketlog.bucket.listing import look_up
 from bucketlog.bucket.slowness import Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
@@ -442,13 +443,7 @@ class BucketClient:
             etag = await self.swap(key, body, etag)
 
     async def look_up(self, key: str) -> Listed | Unknown | None:
-        """One try at what a listing says of one object. It would come first among the keys that start with its name."""
-        page = await self.bucket.list(key, timeout_s=self._timeout_s(Action.LIST))
-        if isinstance(page, Unknown):
-            return page
-        if not page.entries and page.next_token is not None:
-            return Unknown(Hint.FAILED, "the listing has an empty page")
-        return next((entry for entry in page.entries if entry.key == key), None)
+        return await look_up(self.bucket, key, self._timeout_s(Action.LIST))
 
     async def listed(self, key: str) -> Listed | None:
         """A listing has no checksum. So a second must give the same entry, and a GET must also find none."""

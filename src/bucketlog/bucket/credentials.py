@@ -145,6 +145,10 @@ class Resolver:
         return False
 
     @property
+    def keys(self) -> Credentials | None:
+        return newest.credentials if (newest := self._shared.newest) else self._held
+
+    @property
     def may_be_renewed(self) -> bool:
         """Keys that have never worked are not waited for."""
         return self.renewable and self._shared.have_worked

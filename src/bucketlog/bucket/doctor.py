@@ -1,23 +1,23 @@
 """The checks behind `bucketlog doctor`: what is wrong between this machine and the bucket, and what to do."""
 
 import asyncio
-import enum
-import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
-from itertools import compress
 from typing import TypeVar
 from xml.etree.ElementTree import Element
 
-from msgspec import Struct, json
+from msgspec import json
 from msgspec.structs import replace
 
 from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
+from bucketlog.bucket.diagnosis import SEE_POLICIES, Diagnosis, Severity, is_forbidden, not_checked, unanswered
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Unknown
+from bucketlog.bucket.listing import look_up
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.replication import REPLICATED
 from bucketlog.bucket.replies import BAD_KEY_CODES, WRONG_REGION_CODES
+from bucketlog.bucket.retention_checks import check_lifecycle, check_versioning
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.settings import Endpoint, parse_location
 from bucketlog.bucket.traits import KMS, SSE_HEADER, SSE_KINDS, TRAITS, Traits
@@ -32,10 +32,8 @@ _FIRST_CONTACT_S = 10.0
 _SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
 _WRITE_WAS_ALLOWED = 412, 501  # an earlier try landed; the probe explains a 501
 _FOLDERS = LINEAGES, INBOX, HEARTBEATS, "census/", OUTPUTS, "runners/"
-_MOST_OLD_VERSIONS_DAYS = 7
 _NO_HEAD = "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
-_OLD_VERSIONS = "Every commit leaves a version of `head`, and millions of versions throttle a bucket."
-_SEE_POLICIES = "docs/storage.md has the policies for writers and for read-only checkouts."
+_NO_SUCH_SETTING = "NoSuchLifecycleConfiguration", "ObjectLockConfigurationNotFoundError"
 
 # By error code: the check that failed, what it means, and what to do.
 _CAUSES = {
@@ -61,19 +59,6 @@ _CAUSES = {
     ),
 }
 _UNKNOWN_CAUSE = ("endpoint", "The server gave no usable answer", "Check that the endpoint is S3, then try again.")
-
-
-class Severity(enum.StrEnum):
-    OK = "ok"
-    WARNING = "warning"
-    ERROR = "error"
-
-
-class Diagnosis(Struct, frozen=True):
-    check: str
-    severity: Severity
-    summary: str
-    advice: str = ""
 
 
 async def diagnose(
@@ -103,30 +88,32 @@ class _Examination:
         bucket = self._bucket
         listing = await self._client.ask(
             Action.LIST,
-            lambda wait_s: bucket.list("head", timeout_s=wait_s),
+            lambda wait_s: look_up(bucket, "head", wait_s),
             Deadline(self._env, min(self._deadline.left_s(), _FIRST_CONTACT_S)),
             accept=lambda failure: failure.code == "BadCertificate",
         )
-        if isinstance(listing, Unknown) and not _is_forbidden(listing):
+        if isinstance(listing, Unknown) and not is_forbidden(listing):
             yield _explain(listing)
             return
         if bucket.settings:
             yield _endpoint(bucket.settings.endpoint)
-        if (bucket_time := bucket.time()) is not None:
-            yield _clock(self._env.wall_time() - bucket_time)
+        yield _clock(self._env.wall_time(), bucket.time())
         if isinstance(listing, Unknown):
             yield _missing_permission("list", "s3:ListBucket", listing)
         else:
             yield Diagnosis("list", Severity.OK, "The credentials are accepted, and may list the store.")
-        is_unlisted = not isinstance(listing, Unknown) and not listing.entries and listing.next_token is None
+        is_unlisted = listing is None
         async for finding in self._read(is_unlisted):
             yield finding
         async for finding in self._write(is_unlisted):
             yield finding
         rules = await self._configuration("lifecycle", "LifecycleConfiguration")
-        async for finding in self._lifecycle(rules):
-            yield finding
-        yield await self._versioning(rules)
+        yield check_lifecycle(bucket.location, rules, self._expiration)
+        versioning, lock = await asyncio.gather(
+            self._configuration("versioning", "VersioningConfiguration"),
+            self._configuration("object-lock", "ObjectLockConfiguration"),
+        )
+        yield check_versioning(bucket.location, versioning, rules, lock)
 
     async def _read(self, is_unlisted: bool) -> AsyncIterator[Diagnosis]:
         absent = (404, 403) if is_unlisted else (404,)  # S3 denies a missing key to those who may list only a prefix
@@ -136,10 +123,12 @@ class _Examination:
             anchor = await self._ask(Action.READ, lambda s: self._bucket.get(ANCHOR, timeout_s=s), 403, 404)
             self._expiration = max(each.expiration if isinstance(each, Fetched) else "" for each in (head, anchor))
             said = await self._ask(Action.READ, lambda s: self._bucket.headers_of("head", timeout_s=s))
-            if not isinstance(said, Unknown) and _is_billed_by_kms(said):
+            if isinstance(said, Unknown):
+                yield unanswered("charges", "whether polls are billed by KMS", said, "s3:GetObject")
+            elif _is_billed_by_kms(said):
                 summary = "`head` is encrypted by KMS with no Bucket Key, so every poll can be a billed request to KMS."
                 yield Diagnosis("charges", Severity.WARNING, summary, "Turn on S3 Bucket Keys for the bucket.")
-        elif head.hint is Hint.MISSING or (is_unlisted and _is_forbidden(head)):
+        elif head.hint is Hint.MISSING or (is_unlisted and is_forbidden(head)):
             yield Diagnosis("read", Severity.WARNING, f"The server finds no `head` in {self._bucket.url}.", _NO_HEAD)
         else:
             yield _missing_permission("read", "s3:GetObject", head)
@@ -154,20 +143,24 @@ class _Examination:
         for tried in dict.fromkeys([stored, *(Traits(sse, None, stored.bare_etags) for sse in SSE_KINDS)]):
             traits.try_out(tried)
             written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
-            if not (isinstance(written, Unknown) and _is_forbidden(written)):
+            if not (isinstance(written, Unknown) and is_forbidden(written)):
                 break
         else:
             summary = "The credentials may not write, so a checkout that uses them is read-only."
-            advice = f"Writing needs s3:PutObject, and any KMS key that the bucket's policy names. {_SEE_POLICIES}"
+            advice = f"Writing needs s3:PutObject, and any KMS key that the bucket's policy names. {SEE_POLICIES}"
             yield Diagnosis("write", Severity.OK, summary, advice)
+            advice = "Run it with a writer's credentials."
+            yield not_checked("conditions", "whether conditional writes are enforced", "that takes writes", advice)
             return
         if not isinstance(written, Unknown):
             overwritten = await self._ask(Action.PROBE, lambda s: put(replaces=WHATEVER, timeout_s=s))
-            if isinstance(overwritten, Unknown) and _is_forbidden(overwritten):
+            if isinstance(overwritten, Unknown) and is_forbidden(overwritten):
                 summary = (
                     "The bucket demands a condition on each write. The bell has none, so contended writes are slow."
                 )
                 yield Diagnosis("bell", Severity.ERROR, summary, "Exempt inbox/bell and probe/* from that policy.")
+            elif isinstance(overwritten, Unknown):
+                yield unanswered("bell", "whether a write may have no condition", overwritten, "s3:PutObject")
         deleted = await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
         if isinstance(written, Unknown) and written.status not in _WRITE_WAS_ALLOWED:
             yield _missing_permission("write", "s3:PutObject", written)
@@ -178,22 +171,38 @@ class _Examination:
             yield Diagnosis("encryption", Severity.ERROR, f"The bucket demands {tried.sse} on each write.", advice)
         if isinstance(deleted, Unknown):
             yield _missing_permission("delete", "s3:DeleteObject", deleted)
+        elif isinstance(written, Unknown) and written.hint is not Hint.RACED:
+            yield unanswered("write", "whether the credentials may write", written, "s3:PutObject")
         else:
-            yield Diagnosis("write", Severity.OK, "The credentials may write and delete.")
-            # At a new place, an object under lineages/ would pass for the remains of a store.
-            folders = [folder for folder in _FOLDERS if folder != LINEAGES or not is_new]
-            denied = await asyncio.gather(*(self._is_denied(folder + key) for folder in folders))
-            if any(denied):
-                summary = f"The credentials may not write and delete under {', '.join(compress(folders, denied))}"
-                advice = f"Allow s3:PutObject and s3:DeleteObject there. {_SEE_POLICIES}"
-                yield Diagnosis("folders", Severity.ERROR, summary, advice)
+            yield Diagnosis("write", Severity.OK, "The credentials may write and delete under probe/.")
+            yield await self._folders(key, is_new)
         yield await self._conditions(is_new)
 
-    async def _is_denied(self, key: str) -> bool:
-        put = partial(self._bucket.put, key, b"doctor", replaces=CREATE)
-        written = await self._ask(Action.PROBE, lambda s: put(timeout_s=s), *_WRITE_WAS_ALLOWED)
-        deleted = await self._ask(Action.PROBE, lambda s: self._bucket.delete([key], timeout_s=s))
-        return any(isinstance(answer, Unknown) and _is_forbidden(answer) for answer in (written, deleted))
+    async def _folders(self, key: str, is_new: bool) -> Diagnosis:
+        # At a new place, an object under lineages/ would pass for the remains of a store.
+        folders = [folder for folder in _FOLDERS if folder != LINEAGES or not is_new]
+        ends = await asyncio.gather(*(self._try_folder(folder, key) for folder in folders))
+        failures = [(folder, failure) for folder, end in zip(folders, ends, strict=True) for failure in end]
+        if denied := dict.fromkeys(folder for folder, failure in failures if is_forbidden(failure)):
+            summary = f"The credentials may not write, read, list and delete under {', '.join(denied)}"
+            advice = f"Allow s3:PutObject, s3:GetObject, s3:ListBucket and s3:DeleteObject there. {SEE_POLICIES}"
+            return Diagnosis("folders", Severity.ERROR, summary, advice)
+        if failures:
+            folder, failure = failures[0]
+            return unanswered("folders", f"what the credentials may do under {folder}", failure, "writing there")
+        summary = f"The credentials may write, read, list and delete under {', '.join(folders)}"
+        return Diagnosis("folders", Severity.OK, summary)
+
+    async def _try_folder(self, folder: str, name: str) -> list[Unknown]:
+        """The failures of each kind of request that the store makes there."""
+        bucket, key = self._bucket, folder + name
+        written = await self._ask(Action.PROBE, lambda s: bucket.put(key, b"doctor", replaces=CREATE, timeout_s=s), 412)
+        answers: list[object] = [written]
+        if not isinstance(written, Unknown) or written.status == 412:  # an earlier try landed
+            answers = [await self._ask(Action.PROBE, lambda s: bucket.get(key, timeout_s=s))]
+        answers.append(await self._ask(Action.PROBE, lambda s: bucket.list(folder, names=1, timeout_s=s)))
+        answers.append(await self._ask(Action.PROBE, lambda s: bucket.delete([key], timeout_s=s)))
+        return [answer for answer in answers if isinstance(answer, Unknown)]
 
     async def _conditions(self, is_new: bool) -> Diagnosis:
         before = self._bucket.traits.known
@@ -207,49 +216,23 @@ class _Examination:
         if (learnt := self._bucket.traits.known) != before and not is_new:
             summary = "The server matches only ETags without quotes, and the store does not say so."
             return Diagnosis("conditions", Severity.ERROR, summary, f"{self._storing(learnt)} Then join again.")
-        return Diagnosis("conditions", Severity.OK, "The server enforces conditional writes, even in a race.")
+        return Diagnosis("conditions", Severity.OK, "The server enforced conditional writes in each of a few races.")
 
     def _storing(self, traits: Traits | None) -> str:
         if traits and traits.sse == KMS and not traits.sse_kms_key_id:
             traits = replace(traits, sse_kms_key_id="ARN")
         return f"Upload {json.encode(traits).decode()} as {self._bucket.url}/{TRAITS}, as docs/storage.md shows."
 
-    async def _lifecycle(self, rules: Element | Unknown) -> AsyncIterator[Diagnosis]:
-        ruled = "" if isinstance(rules, Unknown) else lifecycle.threat_in(rules, self._bucket.location.prefix)
-        if threat := ruled or lifecycle.threat_of(self._expiration):
-            summary = f"The store's objects will be lost: {threat}."
-            yield Diagnosis("lifecycle", Severity.ERROR, summary, lifecycle.EXEMPT_THE_STORE)
-        elif isinstance(rules, Unknown) and rules.status not in (404, *lifecycle.HIDDEN):
-            summary = f"Not checked: the bucket's lifecycle rules cannot be read ({rules.detail})."
-            yield Diagnosis("lifecycle", Severity.WARNING, summary, "Try again.")
-
-    async def _versioning(self, rules: Element | Unknown) -> Diagnosis:
-        prefix = self._bucket.location.prefix
-        advice = f"Give {self._bucket.url} a lifecycle rule that expires old versions soon; docs/storage.md has one."
-        versioning = await self._configuration("versioning", "VersioningConfiguration")
-        if isinstance(versioning, Unknown):
-            severity = Severity.OK if versioning.status in lifecycle.HIDDEN else Severity.WARNING
-            summary = f"Not checked: the bucket's versioning cannot be read ({versioning.detail})."
-            return Diagnosis("versioning", severity, summary, f"If it is on: {advice}")
-        if versioning.findtext("Status") != "Enabled":
-            return Diagnosis("versioning", Severity.OK, "The bucket keeps no old versions.")
-        lock = await self._configuration("object-lock", "ObjectLockConfiguration")
-        if not isinstance(lock, Unknown) and (days := lifecycle.locked_days(lock)) > _MOST_OLD_VERSIONS_DAYS:
-            summary = f"Object Lock keeps every old version for {days:,} days. {_OLD_VERSIONS}"
-            advice = "Keep the store in a bucket without default retention, and its backup in this one."
-        elif isinstance(rules, Unknown) and rules.code != "NoSuchLifecycleConfiguration":
-            summary = f"The bucket is versioned, and its lifecycle rules cannot be read ({rules.detail})."
-        elif isinstance(rules, Unknown) or (days := lifecycle.old_versions_days(rules, prefix)) == math.inf:
-            summary = f"The bucket is versioned, and no lifecycle rule covers the store. {_OLD_VERSIONS}"
-        elif days > _MOST_OLD_VERSIONS_DAYS:
-            summary = f"The bucket keeps old versions for {days:,} days. {_OLD_VERSIONS}"
-        else:
-            return Diagnosis("versioning", Severity.OK, "The bucket is versioned, and a rule expires old versions.")
-        return Diagnosis("versioning", Severity.WARNING, summary, advice)
-
     async def _configuration(self, name: str, tag: str) -> Element | Unknown:
+        """Empty only if the server says that the bucket has no such setting."""
         send = partial(self._bucket.configuration, name, tag)
-        return await self._ask(Action.READ, lambda s: send(timeout_s=s), 404, *lifecycle.HIDDEN)
+        found = await self._client.ask(
+            Action.READ,
+            lambda s: send(timeout_s=s),
+            self._deadline,
+            accept=lambda failure: failure.status in (200, 400, 404, *lifecycle.HIDDEN),
+        )
+        return Element(tag) if isinstance(found, Unknown) and found.code in _NO_SUCH_SETTING else found
 
     async def _ask(self, action: Action, send: Callable[[float], Awaitable[T | Unknown]], *final: int) -> T | Unknown:
         """S3's own refusal with one of the `final` statuses is not tried again."""
@@ -263,8 +246,10 @@ def _endpoint(endpoint: Endpoint) -> Diagnosis:
     return Diagnosis("endpoint", Severity.OK, f"{endpoint.origin} answers.")
 
 
-def _clock(ahead_s: float) -> Diagnosis:
-    if abs(ahead_s) < NOTABLE_SKEW_S:
+def _clock(own_time: float, bucket_time: float | None) -> Diagnosis:
+    if bucket_time is None:
+        return not_checked("clock", "whether the clocks agree", "the server sends no date", "Check any proxy.")
+    if abs(ahead_s := own_time - bucket_time) < NOTABLE_SKEW_S:
         return Diagnosis("clock", Severity.OK, "This machine's clock is within a minute of the bucket's.")
     summary = f"This machine's clock is {abs(ahead_s):.0f} s {'ahead of' if ahead_s > 0 else 'behind'} the bucket's."
     advice = "Turn on time synchronisation. Nothing is at risk, but past 15 minutes each command wastes a request."
@@ -276,14 +261,10 @@ def _is_billed_by_kms(headers: Mapping[bytes, bytes]) -> bool:
     return sse.startswith(KMS.encode()) and bucket_key != b"true"
 
 
-def _is_forbidden(failure: Unknown) -> bool:
-    return failure.code == "AccessDenied"
-
-
 def _missing_permission(check: str, action: str, failure: Unknown) -> Diagnosis:
-    if _is_forbidden(failure):
+    if is_forbidden(failure):
         summary = f"The credentials may not {check}: {failure.detail}"
-        return Diagnosis(check, Severity.ERROR, summary, f"Allow {action}. {_SEE_POLICIES}")
+        return Diagnosis(check, Severity.ERROR, summary, f"Allow {action}. {SEE_POLICIES}")
     return replace(_explain(failure), check=check)
 
 

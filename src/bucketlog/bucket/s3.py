@@ -89,6 +89,11 @@ class S3Bucket:
         """Known once a request has been sent."""
         return self._resolver.settings
 
+    @property
+    def keys(self) -> Credentials | None:
+        """The newest that it or a twin has found."""
+        return self._resolver.keys
+
     def has_current_keys(self) -> bool:
         return self._resolver.has_current_keys()
 

@@ -13,7 +13,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.checksums import checked_json, with_checksum
-from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Listed, Stored, Unknown
+from bucketlog.bucket.listing import look_up
 from bucketlog.errors import InvalidInput, JoinRefused
 
 TRAITS: Final = "traits"  # the object's key, and the name of a checkout's note
@@ -130,10 +131,8 @@ class TraitSource:
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first
-            page = await self._bucket.list(TRAITS, timeout_s=timeout_s)
-            if isinstance(page, Unknown):
-                return page
-            return first if page.next_token or any(entry.key == TRAITS for entry in page.entries) else None
+            entry = await look_up(self._bucket, TRAITS, timeout_s)
+            return first if isinstance(entry, Listed) else entry
         body = first.body if isinstance(first, Fetched) else b""
         if not checked_json(body) and (second := await self._bucket.get(TRAITS, timeout_s=timeout_s)) != first:
             return second if isinstance(second, Unknown) else Unknown(Hint.FAILED, f"two reads of {TRAITS} differ")

@@ -5,7 +5,9 @@ from pathlib import Path
 
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.doctor import Diagnosis, Severity, diagnose
+from bucketlog.bucket.diagnosis import Diagnosis, Severity, not_checked
+from bucketlog.bucket.doctor import diagnose
+from bucketlog.bucket.interface import CREATE
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import NOT_RESTORED, Checkout, describe_copy, original_of
 from bucketlog.cli import text
@@ -35,7 +37,9 @@ async def doctor(session: Session) -> int:
         lines.append(f"{finding.severity:<8} {finding.check:<12} {finding.summary}")
         if finding.advice:
             lines.append(f"{'':<21} {finding.advice}")
-    session.console.result({"url": url, "ok": not _has_errors(findings), "findings": findings}, *lines)
+    unknown = [finding.check for finding in findings if finding.severity is Severity.UNKNOWN]
+    result = {"url": url, "ok": not _has_errors(findings), "unknown": unknown, "findings": findings}
+    session.console.result(result, *lines)
     return int(_has_errors(findings))
 
 
@@ -56,7 +60,7 @@ async def _examine_place(url: str, timeout_s: float) -> list[Diagnosis]:
             found = await examine(client)
             original = await original_of(client, found.home)
         except Error as error:
-            return [Diagnosis("home", Severity.WARNING, f"Not checked whether this is a copy. {error.problem}.")]
+            return [not_checked("home", "whether this is a copy", error.problem, "Try again.")]
     if found.forward:
         return [Diagnosis("home", Severity.WARNING, f"{url} is closed: the store has moved to {found.forward.url}.")]
     if original:
@@ -64,11 +68,19 @@ async def _examine_place(url: str, timeout_s: float) -> list[Diagnosis]:
         return [Diagnosis("home", Severity.WARNING, f"{summary}.", advice)]
     if found.is_backup:
         return [Diagnosis("home", Severity.WARNING, f"A first backup to {url} has not finished.", "Run it again.")]
-    return [Diagnosis("home", Severity.OK, "This is the live store, and not a copy.")] if found.head else []
+    if found.head is None:
+        damaged = Diagnosis("home", Severity.ERROR, f"The `head` of {url} is damaged.", "Run `bucketlog recover`.")
+        return [] if found.replaces == CREATE else [damaged]  # the check of reading has said that there is none
+    if found.home is None:
+        return [not_checked("home", "whether this is a copy", "its `head` names no home", "Run `bucketlog upgrade`.")]
+    return [Diagnosis("home", Severity.OK, "This is the live store, by the address in its `head`.")]
 
 
 def _examine_disk(folder: Path) -> list[Diagnosis]:
-    if (kind := file_system_of(folder)) not in _SHARED_FILE_SYSTEMS:
+    if not (kind := file_system_of(folder)):
+        question = f"whether {folder} is on a network share"
+        return [not_checked("disk", question, "the system lists no mounts", "Keep the checkout on a local disk.")]
+    if kind not in _SHARED_FILE_SYSTEMS:
         return []
     summary = f"{folder} is on {kind}, where two processes' appends to one file can overwrite each other."
     advice = "Keep the checkout on a local disk. In a dev container, mount a volume at .bucketlog."
