@@ -190,7 +190,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
 | [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
 | [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | partly fixed |
-| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | partly fixed |
+| [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | fixed |
 | [job-14](bug-job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
@@ -264,6 +264,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-28](bug-hang-28-root-in-a-services-checkout.md) | one user's files shut another out of a checkout | fixed |
 | [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
+| [hang-31](bug-hang-31-closed-streams.md) | with its standard streams closed, a program's `db.work` never returns | fixed |
 | [hang-33](bug-hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | fixed |

@@ -1,6 +1,6 @@
 # job-11: a module that does its work on import runs again and again
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `field`, a model.
 
@@ -10,19 +10,17 @@ pending.
 Cause: Every failure to load counted as a runner that lacks the code, which uses no attempt.
 
 Fix: The job has started once its module is imported. Only a `SyntaxError`, or an `ImportError` that passed through none
-of the module's functions, leaves it to others.
+of the module's functions, leaves it to others. A module that works at its top level and then fails at an `import` looks
+just like one that lacks a library, so the definition decides. With `attempts = 1`, a failed import is the attempt if any
+code ran for it: the module's, or that of a package above it. A module that is missing or does not compile ran none. The
+runner also stands aside from the name, so that it does not fail the whole backlog.
 
-Still open: A module that does work at its top level and then fails at an `import` there is tried again, since that looks
-just like a missing library. Telling them apart by the source was tried and undone: it failed jobs for set-up such as
-`logger.setLevel` (standin-06). Counting the try as an attempt would end a job with `attempts = 1` on any runner that
-lacks its library.
-
-Failed attempt: An audit hook noted writes, connections and new processes during the import. It caught the script, but
-also `logging.basicConfig(filename=...)`, `tempfile.gettempdir()` and `ctypes.util.find_library`, which would bring
-standin-06 back, and it missed work done through a C library. Looking for the imports before running the module would
+Failed attempts: Telling the two apart by the source failed jobs for set-up such as `logger.setLevel` (standin-06). An audit
+hook that noted writes, connections and new processes caught the script, but also `logging.basicConfig(filename=...)` and
+`tempfile.gettempdir()`, and it missed work done through a C library. Looking for the imports before running the module would
 refuse one that first extends `sys.path`.
 
-Cost: A module that raises on import, or lacks the function, now fails the job instead of leaving it to another runner.
+Cost: With `attempts = 1`, a runner that lacks a library fails one job each time that it tries the name. With more attempts the
+top level can still run on every try. Counting those would let one such runner use up a job's three attempts in seconds.
 
-Test: `test_a_module_that_acts_on_import_has_had_its_start` and the one after it, in `tests/cli/test_cli_verdicts.py`. For
-the rest, `test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start`, in `tests/known_issues/`, expected to fail.
+Test: `test_a_module_that_acts_on_import_has_had_its_start` and the three after it, in `tests/cli/test_cli_verdicts.py`.

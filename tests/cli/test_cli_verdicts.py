@@ -164,9 +164,43 @@ def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate, start):
     (cli.folder / "log.py").write_text("import logging\nlogger = logging.getLogger()\nlogger.setLevel(logging.INFO)")
     (cli.folder / "settings.py").write_text("LIMITS = dict(a=1).copy()\nif __name__ == '__main__':\n    input()")
     (cli.folder / "mailer.py").write_text(f"{start}\nimport nowhere\ninput()\ndef main(job): pass\n")
-    define(cli, task={"function": "mailer:main", "attempts": 1})
+    define(cli, task={"function": "mailer:main"})
     teammate.jobs.submit("task", "one")
     assert "nowhere" in work_until_idle(cli, code=1)[0]
+    assert teammate.jobs.show("one").attempts == []
+
+
+MAIL = "open('sent', 'a').write('mail')\n"
+
+
+@pytest.mark.parametrize(
+    ("function", "files"),
+    [
+        ("mailer:main", {"mailer.py": MAIL + "import nowhere"}),
+        ("mailer:main", {"mailer.py": MAIL + "import broken", "broken.py": "def"}),
+        ("mailer:main", {"mailer.py": "import helper", "helper.py": MAIL + "from os import nothing"}),
+        ("tools.mailer:main", {"tools/__init__.py": MAIL + "import nowhere", "tools/mailer.py": ""}),
+        ("tools.mailer:main", {"tools/__init__.py": MAIL, "tools/mailer.py": "def"}),
+    ],
+)
+def test_a_failed_import_that_ran_code_uses_a_jobs_only_attempt(cli, teammate, function, files):
+    (cli.folder / "tools").mkdir()
+    for name, text in files.items():
+        (cli.folder / name).write_text(text)
+    define(cli, task={"function": function, "attempts": 1})
+    teammate.commit(submit=[{"name": "task", "id": "one", "priority": 1}, {"name": "task", "id": "two"}])
+    assert "Could not load" in work_until_idle(cli, code=1)[0]
+    assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
+    assert teammate.jobs.show("two").attempts == []  # it is left for a runner that can load it
+
+
+@pytest.mark.parametrize("files", [{}, {"mailer.py": MAIL + "def"}], ids=["missing", "bad syntax"])
+def test_a_failed_import_that_ran_no_code_leaves_a_job_its_only_attempt(cli, teammate, files):
+    for name, text in files.items():
+        (cli.folder / name).write_text(text)
+    define(cli, task={"function": "mailer:main", "attempts": 1})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli, code=1)
     assert teammate.jobs.show("one").attempts == []
 
 

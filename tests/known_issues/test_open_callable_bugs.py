@@ -1,4 +1,4 @@
-"""Open bugs of jobs whose Python code blocks its runner, or works as it is imported."""
+"""Open bugs of jobs whose Python code blocks its runner."""
 
 import os
 import sys
@@ -147,14 +147,3 @@ def test_a_job_can_wait_for_all_children_of_a_runner_that_is_process_1(cli, db):
     cli.start(command=[*in_namespaces("--pid", "--kill-child"), sys.executable, "-c", WAITING_RUNNER])
     until((cli.folder / "started").exists)
     expect(db.jobs.wait("one", 20).state == "done", "it waits for the stand-in")
-
-
-@open_bug("job-11", always_shows=False)
-def test_a_module_that_acts_and_then_fails_at_an_import_has_had_its_start(cli):
-    (cli.folder / "mailer.py").write_text("open('sent', 'a').write('mail\\n')\nimport nowhere\n")
-    (cli.folder / "bucketlog.toml").write_text('[jobs.job]\nfunction = "mailer:main"\nattempts = 1\n')
-    cli("job", "submit", "job")
-    for _ in range(2):
-        cli.start("work", "--until-idle").communicate(timeout=120)
-    runs = len((cli.folder / "sent").read_text().split())
-    expect(runs == 1, f"at attempts = 1 the module ran {runs} times")

@@ -23,6 +23,7 @@ from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
 from bucketlog.protocol.documents import is_number, require_message
 from bucketlog.snapshots.reports import Recovery
+from bucketlog.standard_streams import fill_closed_streams
 from bucketlog.tasks import Progress
 
 T = TypeVar("T")
@@ -175,10 +176,15 @@ async def recover_async(
             )
 
 
+def _new_thread() -> LoopThread:
+    fill_closed_streams()
+    return LoopThread()
+
+
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     @wraps(function)
     def call(*args: P.args, **kwargs: P.kwargs) -> T:
-        with closing(LoopThread()) as thread:
+        with closing(_new_thread()) as thread:
             return thread.run(function(*args, **kwargs))
 
     call.__name__ = call.__qualname__ = function.__name__.removesuffix("_async")
@@ -188,7 +194,7 @@ def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
 def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
     @wraps(function)
     def open(*args: P.args, **kwargs: P.kwargs) -> Database:
-        opening, thread = function(*args, **kwargs), LoopThread()
+        opening, thread = function(*args, **kwargs), _new_thread()
         try:
             return Database(thread.run(opening), thread)
         except BaseException:
@@ -215,6 +221,7 @@ def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | 
     env = env or Environment()
     env.author()  # a bad one is refused before anything is written
     allow_open_files()
+    fill_closed_streams()
     return BucketClient(bucket or S3Bucket(url, env), env, timeout)
 
 

@@ -6,6 +6,7 @@ import os
 import sys
 
 from bucketlog.handoff.caller import Call, likely_folder
+from bucketlog.standard_streams import fill_closed_streams
 
 _READS, _WRITES = ("get", "scan", "sync", "wait"), ("put", "patch", "add", "del", "txn", "submit", "lock")
 _CONNECTIONS = dict.fromkeys(_READS, 1) | dict.fromkeys(_WRITES, 5)  # a post, a ring and three looks overlap
@@ -16,7 +17,7 @@ def main() -> None:
         if (code := (call := Call()).make(sys.argv[1:])) is not None:
             os._exit(code)
         gc.disable()  # imports make much that lasts, and next to no garbage
-        _fill_closed_streams()
+        fill_closed_streams()
         connections = _dial_early(sys.argv[1:])
         from bucketlog.bucket.handshakes import shaking_hands  # only now: it takes longer than a host's whole answer
 
@@ -29,13 +30,6 @@ def main() -> None:
         code = 130
     atexit._run_exitfuncs()
     os._exit(code)  # nothing is buffered, and taking the interpreter apart is slow
-
-
-def _fill_closed_streams() -> None:
-    """Otherwise a socket or a file of the checkout could be opened as standard output, and be printed to."""
-    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
-        os.set_inheritable(descriptor, True)
-    os.close(descriptor)
 
 
 def _dial_early(words: list[str]) -> int:

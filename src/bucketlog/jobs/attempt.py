@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
-from bucketlog.jobs import keys, ledger, output, submit
+from bucketlog.jobs import keys, ledger, output, routes, submit
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.custody import Custody, OwnJob, RunnerFenced
@@ -104,6 +104,9 @@ class LiveAttempt:
         self._definition = job = runner.definitions[entry.stored.name]
         started_at = round(max(runner.checkout.client.time(), entry.stored.submitted_at), 3)
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
+        queue = entry.stored.queue or routes.decode(runner.board.marks.get(routes.route_key(entry.stored.name)))
+        priority = job.priority if entry.stored.priority is None else entry.stored.priority
+        claim = replace(claim, queue=queue, priority=priority)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
         self._transcript = Transcript(runner.checkout, job, entry.id)
@@ -268,6 +271,8 @@ class LiveAttempt:
             if self._stop.is_set() or not running.done():  # otherwise others' writes that borrowed its fence may finish
                 tenure.end("its job was stopped")
             await stop(running, *uploads)
+        if self._ending.load_failure:  # or it would fail every waiting job of that name
+            runner.readiness.stand_aside(stored.name, self._ending.load_failure)
         runner.readiness.note_ran(stored.name)
         if self._is_brief:
             runner.brief_names.add(stored.name)

@@ -55,6 +55,7 @@ class Ending(Struct):
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
+    load_failure: str = ""  # why this runner could not import its function
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
     thread_ended: asyncio.Event | None = None  # if it has a thread, which may outlive that task
     block: Block | None = None  # of a callable
@@ -119,7 +120,9 @@ class Executor:
             ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
             if definition.function and unstarted.exists() and not ending.was_signalled:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
-                raise CannotStart(f"Could not load {definition.function}: {last_line or 'its process exited'}")
+                ending.load_failure = f"Could not load {definition.function}: {last_line or 'its process exited'}"
+                if definition.attempts > 1 or not unstarted.stat().st_size:  # one means that it never starts twice
+                    raise CannotStart(ending.load_failure)
             ending.is_own, ending.is_lingering = True, False
         if ending.transcript.tail:
             await self.echo.catch_up(stop)

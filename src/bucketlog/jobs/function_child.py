@@ -51,16 +51,23 @@ def _leave(result_file: Path, document: bytes) -> None:
 
 
 def _load(reference: str, unstarted: Path) -> Any:
-    """While that file exists, the runner knows that the job has not started. A script does its work on import."""
+    """While that file exists, the function has not been loaded. It is empty only if no code has run to load it.
+
+    A script does its work on import, and one that then lacks a library looks like a module that has done nothing.
+    """
     unstarted.unlink()
+    module, loaded = reference.partition(":")[0], set(sys.modules)
     try:
         return pkgutil.resolve_name(reference)
     except SystemExit:
         sys.exit(f"The module of {reference} exited as it was imported. Put that under `if __name__ == '__main__':`.")
     except (ImportError, SyntaxError) as error:
-        module, frames = reference.partition(":")[0], traceback.walk_tb(error.__traceback__)
-        if all(frame.f_code.co_name == "<module>" for frame, _ in frames if frame.f_globals.get("__name__") == module):
-            unstarted.touch()
+        frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__) if frame.f_globals is not globals()]
+        if all(frame.f_code.co_name == "<module>" for frame in frames if frame.f_globals.get("__name__") == module):
+            has_package_run = any(getattr(sys.modules[name], "__file__", None) for name in sys.modules.keys() - loaded)
+            has_run = has_package_run or any(frame.f_code.co_name == "<module>" for frame in frames)
+            (draft := unstarted.with_suffix(".draft")).write_text("code has run" if has_run else "")
+            draft.replace(unstarted)
         raise
 
 

@@ -15,6 +15,7 @@ from bucketlog.environment import write_all
 from bucketlog.jobs.model import WorkControl
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
+from bucketlog.standard_streams import is_open_stream
 
 _CHUNK_BYTES: Final = 1 << 16
 _AHEAD_BYTES: Final = 1 << 20  # jobs wait for a slow reader when they are this far ahead of it
@@ -93,7 +94,8 @@ class Echo:
             data = self._unwritten[0]
         while data:
             with suppress(OSError):
-                write_all(2, data)
+                if is_open_stream(2):
+                    write_all(2, data)
             with self._changed:
                 self._written += len(self._unwritten.popleft())
                 self._moved_at = time.monotonic()

@@ -17,6 +17,7 @@ from weakref import WeakSet
 from bucketlog.environment import UPTIME_CLOCK, inherited_files
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.leases.notes import marker_of
+from bucketlog.standard_streams import is_open_stream
 from bucketlog.supervisor.strays import mark_of
 from bucketlog.supervisor.watchdog.messages import (
     BACKGROUND,
@@ -223,9 +224,8 @@ def _descriptors(streams: Sequence[Stream], opened: ExitStack) -> dict[int, int]
     files = {}
     for number, stream in enumerate(streams):
         if stream is None:
-            with suppress(OSError):  # ours is closed
-                if os.get_inheritable(number):
-                    files[number] = number
+            if is_open_stream(number):
+                files[number] = number
         elif stream == subprocess.DEVNULL:
             files[number] = os.open(os.devnull, os.O_RDWR)
             opened.callback(os.close, files[number])
