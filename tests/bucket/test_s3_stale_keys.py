@@ -4,6 +4,7 @@ import asyncio
 import json
 import shlex
 import threading
+from itertools import pairwise
 
 import pytest
 from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
@@ -139,3 +140,79 @@ async def test_a_program_that_fails_once_is_asked_again_before_anything_is_denie
     script = f"cd {shlex.quote(str(aws))}; test -e tried && cat keys || {{ touch tried; false; }}"
     (aws / "config").write_text(f"[default]\ncredential_process = sh -c {shlex.quote(script)}\n")
     assert isinstance(await start().get("k", **WAIT), Fetched)
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "hint"),
+    [
+        (400, "Throttling", Hint.UNSENT),
+        (400, "IDPCommunicationError", Hint.UNSENT),
+        (429, "TooManyRequestsException", Hint.UNSENT),
+        (400, "InvalidIdentityToken", Hint.DENIED),
+        (403, "AccessDenied", Hint.DENIED),
+    ],
+)
+async def test_a_busy_token_service_is_no_denial(start, web_identity, sts, monkeypatch, status, code, hint):
+    monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+    sts.answer = lambda _: reply(status, f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>".encode())
+    answer = await start().get("k", **WAIT)
+    assert answer.hint is hint and code in answer.detail
+
+
+async def test_a_login_that_has_ended_is_waited_out(start, web_identity, aws, sts, env):
+    bucket = start()
+    assert await works(bucket)
+    sts.answer = lambda _: reply(
+        400, b"<ErrorResponse><Error><Code>ExpiredTokenException</Code></Error></ErrorResponse>"
+    )
+    (aws / "token").write_text("outdated")
+    env.skipped_s = 4000
+    assert (await bucket.get("k", **WAIT)).hint is Hint.UNSENT
+
+
+@pytest.fixture
+async def logged_out(start, aws, env, monkeypatch):
+    """The bucket of a process whose program has failed for an hour, and when that ran."""
+    monkeypatch.setenv("BUCKETLOG_CACHE", str(aws.parent))
+    issue(aws, "old", life_s=100)
+    bucket, runs_at = start(), []
+    assert await works(bucket)
+    (aws / "keys").unlink()
+    env.skipped_s = 100
+    while not runs_at or runs_at[-1] < 3600:
+        env.skipped_s += 2
+        assert not await works(bucket)
+        if len((aws / "runs").read_text()) > len(runs_at) + 1:
+            runs_at.append(env.skipped_s - 100)
+    return bucket, runs_at
+
+
+async def test_a_failing_program_is_run_ever_more_rarely(logged_out):
+    _, runs_at = logged_out
+    assert sum(60 <= at < 120 for at in runs_at) <= 2 and len(runs_at) < 40
+    assert max(later - at for at, later in pairwise(runs_at) if at < 500) <= 62
+
+
+@pytest.mark.parametrize(("sign", "wait_s"), [("none", 302), ("the AWS folder", 3), ("another command", 3)])
+async def test_a_new_login_is_picked_up(logged_out, start, aws, env, sign, wait_s):
+    bucket, _ = logged_out
+    issue(aws, "new")
+    if sign == "the AWS folder":
+        (aws / "sso/cache").mkdir(parents=True)
+        (aws / "sso/cache/login.json").write_text("{}")
+    elif sign == "another command":
+        assert await works(start())
+    env.skipped_s += wait_s
+    assert await works(bucket)
+
+
+async def test_a_program_that_repeats_refused_keys_is_run_ever_more_rarely(start, aws, env, refused):
+    issue(aws, "key", life_s=-1)
+    bucket = start()
+    assert await works(bucket)
+    refused["key"] = refusal(400, "ExpiredToken")
+    for _ in range(100):
+        env.skipped_s += 2
+        assert not await works(bucket)
+        await asyncio.wait_for(bucket._resolver._lookup or asyncio.sleep(0), 60)
+    assert 5 < len((aws / "runs").read_text()) < 12

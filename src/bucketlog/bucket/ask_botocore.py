@@ -16,6 +16,8 @@ _NONE_FOUND = (
     "no AWS credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or run `aws sso login`"
 )
 _TRANSIENT = (exceptions.ConnectionError, exceptions.HTTPClientError, exceptions.CredentialRetrievalError)
+# STS sends these with HTTP 400.
+_TRANSIENT_CODES = "Throttling", "ThrottlingException", "RequestLimitExceeded", "IDPCommunicationError"
 _CACHED_PROVIDERS = "assume-role", "assume-role-with-web-identity", "sso"
 _CACHE_FOLDER = os.path.expanduser("~/.aws/cli/cache")
 _METADATA_TRIES = "3"
@@ -69,7 +71,10 @@ def look_up(
     except Exception as error:
         return {"problem": _explain(error), "code": "BadSettings"}
     try:
-        return found | (_keys(session, were_rejected, identity) if wants_keys else {})
+        if wants_keys:
+            found["runs_a_program"] = runs_a_program = _chain_has(session, "credential_process")
+            found |= _keys(session, were_rejected, identity, runs_a_program)
+        return found
     except Exception as error:
         found["source"] = error.kwargs["provider"] if isinstance(error, exceptions.CredentialRetrievalError) else ""
         return found | {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
@@ -93,9 +98,7 @@ def _route(session: Any, bucket: str, region: str | None) -> tuple[str, str, str
     return request.url.partition("?")[0], scope[2] if len(scope) > 4 else region, ca_bundle
 
 
-def _keys(session: Any, were_rejected: bool, identity: str) -> dict[str, object]:
-    runs_a_program = _chain_has(session, "credential_process")
-
+def _keys(session: Any, were_rejected: bool, identity: str, runs_a_program: bool) -> dict[str, object]:
     def is_trusted(stamp: object) -> bool:
         """An MFA device is part of the file's name, and is one person's."""
         is_own = stamp == identity != "" and not runs_a_program
@@ -141,7 +144,8 @@ def _explain(error: Exception) -> str:
 
 def _is_transient(error: Exception) -> bool:
     if isinstance(error, exceptions.ClientError):
-        return bool(error.response["ResponseMetadata"]["HTTPStatusCode"] >= 500)
+        status, code = error.response["ResponseMetadata"]["HTTPStatusCode"], error.response.get("Error", {}).get("Code")
+        return status >= 500 or status in (408, 429) or code in _TRANSIENT_CODES
     return isinstance(error, _TRANSIENT)
 
 

@@ -18,6 +18,7 @@ from msgspec.structs import astuple, replace
 
 from bucketlog.bucket.identity import identity_digest
 from bucketlog.bucket.interface import Hint, Unknown
+from bucketlog.bucket.login_wait import LoginWait
 from bucketlog.bucket.role_cache import RoleCache
 from bucketlog.bucket.settings import (
     NAMED_PROFILE,
@@ -69,6 +70,7 @@ class _Found(msgspec.Struct):
     code: str = "NoCredentials"
     is_transient: bool = False
     source: str = ""  # of the keys, by botocore's name for it
+    runs_a_program: bool = False  # even if what failed was a later step, such as assuming a role with its keys
 
 
 class _ProgramKeys(msgspec.Struct, rename="pascal"):
@@ -92,6 +94,7 @@ class _Held(msgspec.Struct, frozen=True):
 class _Shared(msgspec.Struct):
     """Between twins, on any thread."""
 
+    login_wait: LoginWait
     newest: _Held | None = None
     have_worked: bool = False
 
@@ -110,7 +113,7 @@ class Resolver:
         self.renewable = self._held is None
         self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
         self._were_rejected = self._may_be_cached = False
-        self._shared = _Shared()
+        self._shared = _Shared(LoginWait(environ, env))
         self._taken: _Held | None = None
         self._denied_since, self._compared_at = math.inf, -math.inf
         self._failure = Unknown(Hint.UNSENT, "still waiting for AWS credentials", code=AWAITING_KEYS)
@@ -155,6 +158,7 @@ class Resolver:
 
     def accepted(self) -> None:
         self._shared.have_worked, self._denied_since = True, math.inf
+        self._shared.login_wait.end()
 
     def rejected(self) -> None:
         """The bucket refused the keys: their source may have newer ones."""
@@ -202,7 +206,7 @@ class Resolver:
         self._held, self._identity, self._expires_at, self._refresh_at, self._may_be_cached = astuple(held)
 
     def _refresh_if_due(self) -> None:
-        if self._env.now() >= self._refresh_at and self._lookup is None:
+        if self._env.now() >= self._refresh_at and self._lookup is None and self._shared.login_wait.allows_a_run():
             self._lookup = asyncio.create_task(self._refresh())
 
     async def _refresh(self) -> None:
@@ -221,6 +225,7 @@ class Resolver:
         now = self._env.now()
         if found.source != _RECALLED:  # if those are rejected, the source is asked at once
             self._looked_up_at = now
+        self._pace_program(found)
         if found.credentials is not None:
             # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
             life_s = found.credentials.expires - self._unix_time()
@@ -231,10 +236,16 @@ class Resolver:
             self._take(held)
             self._shared.newest = held
         if found.problem:
-            may_pass = found.is_transient and (found.source != _PROGRAM or self._shared.have_worked)
+            may_pass = self.may_be_renewed or (found.is_transient and found.source != _PROGRAM)
             self._failure = Unknown(Hint.UNSENT if may_pass else Hint.DENIED, found.problem, code=found.code)
         wait_s = (self._expires_at - now) / 2 if self.settings and self._held else 0
         self._refresh_at = now + max(wait_s, LOOKUP_GAP_S)
+
+    def _pace_program(self, found: _Found) -> None:
+        """A look-up that timed out cannot say whether it ran one."""
+        wait = self._shared.login_wait
+        if found.source == _PROGRAM or found.runs_a_program or wait.is_under_way:
+            wait.note_no_new_keys() if found.credentials in (None, self.keys) else wait.note_new_keys()
 
     async def _look_up(self, identity: str) -> _Found:
         """Starting botocore takes longer than a whole command, so it is asked only for what is not plain."""
