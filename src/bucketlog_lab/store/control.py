@@ -5,17 +5,19 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 from urllib.parse import quote, unquote_plus, urlencode, urlsplit
 from xml.etree import ElementTree
 
 import msgspec
 
-from bucketlog_lab.store.faults import Fault, key_in_bucket
+from bucketlog_lab.store.faults import Fault, bucket_in, key_in_bucket
 from bucketlog_lab.store.settings import (
     BUCKET,
+    CONFIGS,
     CONTROL_BUCKET,
     CONTROL_HEADER,
+    EXPRESS_BUCKET,
     SECRET_KEY,
     FaultChange,
     Settings,
@@ -43,6 +45,7 @@ class StoreControl:
     """Every change is in force in all workers when its call returns. Safe to share between threads."""
 
     bucket = BUCKET
+    express_bucket = EXPRESS_BUCKET
     timeout_s = 60.0  # for each call
 
     def __init__(self, endpoint: str) -> None:
@@ -50,6 +53,9 @@ class StoreControl:
 
     def url(self, prefix: str) -> str:
         return f"s3://{self.bucket}/{prefix}"
+
+    def express_url(self, prefix: str) -> str:
+        return f"s3://{self.express_bucket}/{prefix}"
 
     def environ(self, client: str = "lab") -> dict[str, str]:
         """Variables for a client process. Faults and counts know it as `client`."""
@@ -95,12 +101,16 @@ class StoreControl:
     def set_idle_close(self, seconds: float | None) -> None:
         self._call("configure", {"idle_close_s": seconds})
 
+    def set_session_lifetime(self, seconds: float) -> None:
+        """For the sessions of directory buckets that are made from now on."""
+        self._call("configure", {"session_s": seconds})
+
     def set_clock_offset(self, seconds: float) -> None:
         """Move the clock behind Date headers, LastModified and the check on signatures' age."""
         self._call("configure", {"clock_offset_s": seconds})
 
-    def set_bucket_config(self, name: Literal["versioning", "lifecycle"], xml: str | None) -> None:
-        """Versioning takes effect. Lifecycle rules are only shown."""
+    def set_bucket_config(self, name: str, xml: str | None) -> None:
+        """`versioning` takes effect. `lifecycle` and `object-lock` are only shown."""
         self._request("DELETE" if xml is None else "PUT", f"/{self.bucket}?{name}", (xml or "").encode())
 
     def stats(self, client: str | None = None) -> Stats:
@@ -128,8 +138,8 @@ class StoreControl:
         """Drop every fault, setting and count, the profile too. Objects stay."""
         self.clear_faults()
         self._call("configure", Settings())
-        self.set_bucket_config("versioning", None)
-        self.set_bucket_config("lifecycle", None)
+        for name in CONFIGS:
+            self.set_bucket_config(name, None)
         self.reset_stats()
 
     def pids(self) -> list[int]:
@@ -168,11 +178,11 @@ class StoreControl:
             page = ElementTree.fromstring(self._request("GET", f"/{bucket}?{urlencode(query)}")[1])
             keys += [url_start + unquote_plus(key.text or "") for key in page.iterfind("{*}Contents/{*}Key")]
             if not (token := page.findtext("{*}NextContinuationToken")):
-                return keys
+                return sorted(keys)
             query["continuation-token"] = token
 
     def _bucket_of(self, key_or_url: str) -> str:
-        return key_or_url.split("/")[2] if key_or_url.startswith("s3://") else self.bucket
+        return bucket_in(key_or_url) or self.bucket
 
     def _path(self, key: str) -> str:
         return f"/{self._bucket_of(key)}/{quote(key_in_bucket(key))}"

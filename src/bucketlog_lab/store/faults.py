@@ -5,7 +5,7 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
-METHODS: Final = ("GET", "HEAD", "PUT", "LIST", "DELETE", "POST")
+METHODS: Final = ("GET", "HEAD", "PUT", "LIST", "DELETE", "POST", "SESSION")
 
 # The request has no effect, and gets this S3 error.
 ERROR_CODES: Final = {
@@ -44,6 +44,10 @@ TRAITS: Final = (
 KINDS: Final = (*REFUSALS, *LOST_REPLIES, *DELAYS, *BODY_FAULTS, *PAGE_SHARES, *IGNORED_HEADERS, *TRAITS)
 
 
+def bucket_in(key_or_url: str) -> str | None:
+    return key_or_url.split("/")[2] if key_or_url.startswith("s3://") else None
+
+
 def key_in_bucket(key_or_url: str) -> str:
     return key_or_url.removeprefix("s3://").partition("/")[2] if key_or_url.startswith("s3://") else key_or_url
 
@@ -53,7 +57,7 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True,
 
     kind: str
     method: str | None = None  # one of METHODS, or several joined by commas
-    prefix: str = ""  # of the key in the bucket, or an s3:// URL
+    prefix: str = ""  # of the key in any bucket, or an s3:// URL in one
     client: str | None = None  # an access key id
     probability: float = 1.0
     count: int | None = None

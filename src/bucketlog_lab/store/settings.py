@@ -1,6 +1,7 @@
 """What the store and those who drive it agree on."""
 
 import math
+import re
 from typing import Final
 
 from msgspec import Struct
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 from bucketlog_lab.store.faults import Fault
 
 BUCKET: Final = "bucketlog"
+EXPRESS_BUCKET: Final = "bucketlog--lab1-az1--x-s3"
+CONFIGS: Final = "versioning", "lifecycle", "object-lock"  # the documents that a bucket can be given
 REGION: Final = "us-east-1"
 SECRET_KEY: Final = "bucketlog-lab-dummy-secret"
 READ_ONLY_CLIENT: Final = "read-only"
@@ -19,6 +22,11 @@ CONTROL_BUCKET: Final = "_control"  # not a legal bucket name
 
 P99_STANDARD_DEVIATIONS: Final = 2.326
 MAX_LINKS: Final = 16
+_DIRECTORY_BUCKET: Final = re.compile(r".+--[a-z0-9-]+--x-s3")
+
+
+def is_directory_bucket(bucket: str) -> bool:
+    return _DIRECTORY_BUCKET.fullmatch(bucket) is not None
 
 
 class Latency(Struct, frozen=True):
@@ -49,6 +57,7 @@ class Profile(Struct, frozen=True):
     connection_bytes_per_s: float
     reads_per_s: float
     writes_per_s: float
+    conditional_write: Latency | None = None  # where it differs from any other write's
     tls: Handshake | None = None
     requests_a_connection: int | None = None
     idle_close_s: float | None = None
@@ -64,6 +73,12 @@ _S3: Final = Profile(
     reads_per_s=5500,
     writes_per_s=3500,
 )
+_HARSH_CONNECTIONS: Final[dict[str, object]] = {
+    "tls": Handshake(seconds=0.010, bytes_out=5000),
+    "requests_a_connection": 100,
+    "idle_close_s": 20.0,
+    "overlaps_conflict": True,
+}
 PROFILES: Final = {
     "s3": _S3,
     "harsh": replace(
@@ -71,10 +86,29 @@ PROFILES: Final = {
         read=Latency(0.025, 0.113),
         write=Latency(0.070, 0.200),
         listing=Latency(0.070, 0.225),
-        tls=Handshake(seconds=0.010, bytes_out=5000),
-        requests_a_connection=100,
-        idle_close_s=20.0,
-        overlaps_conflict=True,
+        **_HARSH_CONNECTIONS,
+    ),
+}
+# What a directory bucket gets under each profile. The limits are documented, and the latencies are assumed.
+_EXPRESS: Final = replace(
+    _S3,
+    read=Latency(0.004, 0.012),
+    write=Latency(0.008, 0.020),
+    conditional_write=Latency(0.016, 0.037),
+    listing=Latency(0.015, 0.050),
+    listed_key_s=0.00009,
+    reads_per_s=200_000,
+    writes_per_s=100_000,
+)
+EXPRESS_PROFILES: Final = {
+    "s3": _EXPRESS,
+    "harsh": replace(
+        _EXPRESS,
+        read=Latency(0.004, 0.050),
+        write=Latency(0.008, 0.100),
+        conditional_write=Latency(0.022, 0.100),
+        listing=Latency(0.015, 0.100),
+        **_HARSH_CONNECTIONS,
     ),
 }
 
@@ -102,12 +136,15 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     idle_close_s: float | None = None
     clock_offset_s: float = 0.0
     links: dict[str, SiteLink] = {}  # by site
+    session_s: float = 300.0
 
     def __post_init__(self) -> None:
         if self.profile is not None and self.profile not in PROFILES:
             raise ValueError(f"there is no profile {self.profile!r}; choose from {', '.join(PROFILES)}")
         if not abs(self.clock_offset_s) < 1e9:
             raise ValueError("the clock can be set off by 30 years at most")
+        if not 0 < self.session_s < 1e9:
+            raise ValueError("a session lasts more than no time, and 30 years at most")
         if len(self.links) > MAX_LINKS:
             raise ValueError(f"at most {MAX_LINKS} sites can have links")
 

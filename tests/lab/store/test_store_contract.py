@@ -229,6 +229,7 @@ def test_versioning_and_lifecycle_are_shown_once_set(s3, key):
     s3.create_bucket(Bucket=key)
     assert "Status" not in s3.get_bucket_versioning(Bucket=key)
     assert refusal(s3.get_bucket_lifecycle_configuration, Bucket=key) == (404, "NoSuchLifecycleConfiguration")
+    assert refusal(s3.get_object_lock_configuration, Bucket=key) == (404, "ObjectLockConfigurationNotFoundError")
     s3.put_bucket_versioning(Bucket=key, VersioningConfiguration={"Status": "Enabled"})
     assert s3.get_bucket_versioning(Bucket=key)["Status"] == "Enabled"
 

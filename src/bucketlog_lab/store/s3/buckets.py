@@ -1,4 +1,4 @@
-"""Buckets, and their configuration documents. Lifecycle rules are shown, but not acted on."""
+"""Buckets, and their configuration documents. Only versioning is acted on."""
 
 import re
 
@@ -8,7 +8,7 @@ from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import XML_TYPE, Reply, Request, iso_date, xml_reply
 from bucketlog_lab.store.s3.objects import commit
 from bucketlog_lab.store.s3.parsing import parse_xml
-from bucketlog_lab.store.settings import REGION
+from bucketlog_lab.store.settings import CONFIGS, REGION
 
 BUCKET_NAME = re.compile(r"[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")
 
@@ -43,6 +43,8 @@ async def get_config(objects: Objects, request: Request) -> Reply:
         return Reply(200, XML_TYPE, objects.read(entry))
     if "lifecycle" in request.query:
         raise S3Error("NoSuchLifecycleConfiguration")
+    if "object-lock" in request.query:
+        raise S3Error("ObjectLockConfigurationNotFoundError")
     return xml_reply("VersioningConfiguration", "")
 
 
@@ -58,4 +60,5 @@ async def delete_config(objects: Objects, request: Request) -> Reply:
 
 
 def config_key(request: Request) -> str:
-    return f"{request.bucket}/{'lifecycle' if 'lifecycle' in request.query else 'versioning'}"
+    (name,) = request.query.keys() & CONFIGS
+    return f"{request.bucket}/{name}"

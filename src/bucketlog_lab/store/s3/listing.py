@@ -1,12 +1,16 @@
-"""ListObjects, versions 1 and 2. A page costs the same however many keys the bucket has."""
+"""ListObjects, versions 1 and 2. In order, a page costs the same however many keys the bucket has."""
 
+import heapq
 import math
 import re
+import sys
 from base64 import b64decode, b64encode
 from collections.abc import Callable
 from functools import partial
 from urllib.parse import quote_plus
 from xml.sax.saxutils import escape
+
+from xxhash import xxh3_128_digest
 
 from bucketlog_lab.store.disk.objects import Listed, Objects
 from bucketlog_lab.store.s3.errors import S3Error
@@ -25,7 +29,8 @@ async def list_objects(objects: Objects, request: Request) -> Reply:
     query = {"prefix": "", **request.query}
     max_keys = page_size(query)
     start = first_position(query)
-    found = scan(objects, request.bucket, query["prefix"], query.get("delimiter"), start, max_keys + 1)
+    find, after = (scan_unsorted, hash_after) if request.is_express else (scan, position_after)
+    found = find(objects, request.bucket, query["prefix"], query.get("delimiter"), start, max_keys + 1)
     page = found[: math.ceil(min(len(found), max_keys) * request.page_share)]
     truncated = max_keys > 0 and len(found) > len(page)
 
@@ -38,7 +43,7 @@ async def list_objects(objects: Objects, request: Request) -> Reply:
     if query.get("list-type") == "2":
         fields.append(f"<KeyCount>{len(page)}</KeyCount>")
         if truncated:
-            token = b64encode(b"1" + (position_after(page[-1]) if page else start)).decode()
+            token = b64encode(b"1" + (after(page[-1]) if page else start)).decode()
             fields.append(f"<NextContinuationToken>{token}</NextContinuationToken>")
     elif truncated:
         last = name_of(page[-1]) if page else query.get("marker", "")
@@ -88,6 +93,22 @@ def scan(objects: Objects, bucket: str, prefix: str, delimiter: str | None, star
             items.append(row)
         start = position_after(items[-1])
     return items[:limit]
+
+
+def scan_unsorted(
+    objects: Objects, bucket: str, prefix: str, delimiter: str | None, start: bytes, limit: int
+) -> list[Item]:
+    """In the order of the names' hashes, which a token can resume but no client can use. It reads the whole prefix."""
+    hashed = ((hash_of(item), item) for item in scan(objects, bucket, prefix, delimiter, b"", sys.maxsize))
+    return [item for _, item in heapq.nsmallest(limit, (pair for pair in hashed if pair[0] >= start))]
+
+
+def hash_of(item: Item) -> bytes:
+    return b"h" + xxh3_128_digest(name_of(item).encode())  # above every first position
+
+
+def hash_after(item: Item) -> bytes:
+    return hash_of(item) + b"\0"
 
 
 def render(page: list[Item], encode: Callable[[str], str]) -> str:

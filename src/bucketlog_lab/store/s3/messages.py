@@ -25,6 +25,7 @@ class Request(Struct):
     # Filled in by `address`.
     path: str = ""
     bucket: str = ""
+    is_express: bool = False  # the bucket is a directory bucket
     key: str = ""
     query: dict[str, str] = {}
     kind: str = "GET"  # what it is counted as
@@ -32,8 +33,13 @@ class Request(Struct):
     versions: list[str] = []  # of a batch delete, beside each key: the version that it names, or ""
 
     client: str = ""
+    may_write: bool = True
     now: float = 0.0  # the store's clock when the request takes effect
+    session_s: float = 0.0  # how long a new session lasts
     page_share: float = 1.0  # how much of a listing's page to return
+
+    def is_conditional_put(self) -> bool:
+        return self.kind == "PUT" and ("if-match" in self.headers or "if-none-match" in self.headers)
 
 
 class FileSlice(Struct):

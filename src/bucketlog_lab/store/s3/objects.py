@@ -1,5 +1,6 @@
 """Reading, writing and deleting objects."""
 
+import os
 import re
 from urllib.parse import unquote
 from xml.sax.saxutils import escape
@@ -142,7 +143,8 @@ def deletion(objects: Objects, request: Request, versions: list[str]) -> Change:
 
 async def store(objects: Objects, request: Request, staged: Entry) -> Entry:
     """Make it the request's object, and return it as it is stored."""
-    entry = replace(staged, version=next_version(objects, request.bucket) or NULL_VERSION)
+    etag = os.urandom(16).hex() if request.is_express else staged.etag
+    entry = replace(staged, etag=etag, version=next_version(objects, request.bucket) or NULL_VERSION)
     await commit_conditionally(objects, request, Change(request.bucket, [request.key], entry))
     return entry
 

@@ -6,6 +6,7 @@ from xml.etree import ElementTree
 from bucketlog_lab.store.faults import METHODS
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Request
+from bucketlog_lab.store.settings import is_directory_bucket
 
 MAX_KEY_BYTES = 1024
 MAX_DELETED_KEYS = 1000
@@ -27,6 +28,7 @@ def address(request: Request) -> None:
     except UnicodeDecodeError:
         raise S3Error("InvalidURI") from None
     request.bucket, _, request.key = request.path[1:].partition("/")
+    request.is_express = is_directory_bucket(request.bucket)
     if request.method not in METHODS:
         raise S3Error("NotImplemented")
     request.kind = request.method
@@ -37,6 +39,8 @@ def address(request: Request) -> None:
     elif request.method == "GET" and _is_listing(request.query.keys() - {"x-id"}):
         request.kind = "LIST"
         request.subjects = [request.query.get("prefix", "")]
+    elif request.method == "GET" and "session" in request.query and request.is_express:
+        request.kind = "SESSION"
     elif request.method == "POST" and "delete" in request.query:
         request.kind = "DELETE"
 

@@ -4,10 +4,11 @@ from collections.abc import Awaitable, Callable
 from typing import Final
 
 from bucketlog_lab.store.disk.objects import Objects
-from bucketlog_lab.store.s3 import buckets, listing, multipart, versions
+from bucketlog_lab.store.s3 import buckets, listing, multipart, sessions, versions
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.objects import delete_object, delete_objects, get_object, put_object
+from bucketlog_lab.store.settings import CONFIGS
 
 Operation = Callable[[Objects, Request], Awaitable[Reply]]
 
@@ -30,12 +31,9 @@ ON_BUCKET: Final[dict[str, Operation]] = {
     "HEAD": buckets.head_bucket,
     "POST delete": delete_objects,
     "GET location": buckets.get_location,
-    "GET versioning": buckets.get_config,
-    "PUT versioning": buckets.put_config,
-    "DELETE versioning": buckets.delete_config,
-    "GET lifecycle": buckets.get_config,
-    "PUT lifecycle": buckets.put_config,
-    "DELETE lifecycle": buckets.delete_config,
+    **{f"GET {name}": buckets.get_config for name in CONFIGS},
+    **{f"PUT {name}": buckets.put_config for name in CONFIGS},
+    **{f"DELETE {name}": buckets.delete_config for name in CONFIGS},
 }
 
 
@@ -54,6 +52,8 @@ def route(request: Request) -> Operation:
         if not request.bucket:
             return buckets.list_buckets
         return versions.list_versions if "versions" in request.query else listing.list_objects
+    if request.kind == "SESSION":
+        return sessions.create_session
     if request.kind not in ("GET", "HEAD") and request.headers.get("if-none-match", "*") != "*":
         raise S3Error("NotImplemented", "On a write, If-None-Match can only be *.")
     name = " ".join([request.method, *sorted(request.query.keys() - {"x-id"})]) if request.query else request.method

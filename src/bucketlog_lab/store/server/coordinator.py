@@ -25,7 +25,7 @@ from bucketlog_lab.store.server.injector import Injector, Orders
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of, free_port
 from bucketlog_lab.store.server.tallies import FAULT_SLOTS, Tallies
 from bucketlog_lab.store.server.worker import Worker
-from bucketlog_lab.store.settings import BUCKET, FaultChange, Settings
+from bucketlog_lab.store.settings import BUCKET, EXPRESS_BUCKET, FaultChange, Settings
 
 BACKLOG = 16384
 MAX_FAULTS = 1000
@@ -81,7 +81,8 @@ def become_worker(worker: Worker, link: socket.socket, listener: socket.socket) 
 class Coordinator:
     def __init__(self, folder: Path, tallies: Tallies, settings: Settings) -> None:
         self._writer = Writer(folder)
-        self._writer.commit([Change(BUCKETS, [BUCKET], Entry("", 0, int(time.time())), if_absent=True)])
+        created = Entry("", 0, int(time.time()))
+        self._writer.commit([Change(BUCKETS, [name], created, if_absent=True) for name in (BUCKET, EXPRESS_BUCKET)])
         self._bodies = bodies_folder(folder)
         self._remover = ThreadPoolExecutor(1)
         self._tallies = tallies

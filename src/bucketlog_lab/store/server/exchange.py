@@ -17,6 +17,7 @@ from bucketlog_lab.store.faults import (
     REFUSALS,
 )
 from bucketlog_lab.store.s3.errors import S3Error
+from bucketlog_lab.store.s3.express import check_directory_rules
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.parsing import name_deleted_keys
 from bucketlog_lab.store.s3.payload import verify_payload
@@ -26,7 +27,7 @@ from bucketlog_lab.store.server.connection import COPIED_BYTES, Connection, slee
 from bucketlog_lab.store.server.injector import READS, Armed, Injector
 from bucketlog_lab.store.server.links import Wire
 from bucketlog_lab.store.server.meter import Meter
-from bucketlog_lab.store.settings import READ_ONLY_CLIENT, site_of
+from bucketlog_lab.store.settings import site_of
 from bucketlog_lab.store.stats import NO_REPLY
 
 HASHED_ON_LOOP_BYTES: Final = 256 * 1024
@@ -43,7 +44,7 @@ class Exchange:
         self._objects = objects
         self._injector = injector
         self._meter = meter
-        self._profile = injector.profile
+        self._profile = injector.profile_of(request)
         self._bytes_per_s = self._profile.connection_bytes_per_s if self._profile else None
         self._faults: list[Armed] = []
         self._way_out_s = 0.0
@@ -91,8 +92,10 @@ class Exchange:
     async def _check(self) -> None:
         request = self._request
         authenticate(request, self._injector.now())
-        if request.client == READ_ONLY_CLIENT and request.kind not in READS:
+        if not request.may_write and request.kind not in READS:
             raise S3Error("AccessDenied")
+        if request.is_express:
+            check_directory_rules(request)
         if len(request.body) > HASHED_ON_LOOP_BYTES:
             await asyncio.to_thread(verify_payload, request)
         elif request.kind not in READS:
@@ -104,14 +107,14 @@ class Exchange:
         request, busy_keys = self._request, self._injector.busy_keys
         if self._profile and not self._injector.admit(self._profile, request):
             return S3Error("SlowDown").reply()
-        request.now = self._injector.date()
+        request.now, request.session_s = self._injector.date(), self._injector.settings.session_s
         reply = await perform(self._objects, request)
-        if self._profile and self._profile.overlaps_conflict and _is_conditional_put(request):
+        if self._profile and self._profile.overlaps_conflict and request.is_conditional_put():
             if reply.status == 200:
-                busy_keys.occupy(request.key, self._effect_at + self._finishing_s)
+                busy_keys.occupy(request.path, self._effect_at + self._finishing_s)
             elif reply.status == 412:
                 await sleep_until(self._effect_at + self._finishing_s)  # for the winner's worker to have said so
-                if busy_keys.is_busy(request.key, self._effect_at - self._finishing_s):
+                if busy_keys.is_busy(request.path, self._effect_at - self._finishing_s):
                     return S3Error("ConditionalRequestConflict").reply()
         return reply
 
@@ -161,16 +164,16 @@ class Exchange:
         """The code of the error, if the request's key is busy in this worker."""
         request = self._request
         for armed in self._faults:
-            while armed.fault.kind == "stall_key" and request.key in armed.occupied:
+            while armed.fault.kind == "stall_key" and request.path in armed.occupied:
                 await asyncio.sleep(0.01)
-        kinds = ("overlap", "stall_key") if _is_conditional_put(request) else ("stall_key",)
+        kinds = ("overlap", "stall_key") if request.is_conditional_put() else ("stall_key",)
         if request.kind != "PUT" or not (armed_now := self._strike(kinds)):
             return None
-        rivals = armed_now.occupied.setdefault(request.key, [])
+        rivals = armed_now.occupied.setdefault(request.path, [])
         rivals.append(request)
         await asyncio.sleep(armed_now.fault.seconds)
         if rivals[-1] is request:
-            del armed_now.occupied[request.key]
+            del armed_now.occupied[request.path]
         return "ConditionalRequestConflict" if len(rivals) > 1 else None
 
     def _weaken_request(self) -> None:
@@ -241,7 +244,3 @@ class Exchange:
 
     def _strike(self, kinds: Container[str]) -> Armed | None:
         return self._injector.strike(self._faults, kinds, self._request)
-
-
-def _is_conditional_put(request: Request) -> bool:
-    return request.kind == "PUT" and ("if-match" in request.headers or "if-none-match" in request.headers)

@@ -9,13 +9,13 @@ from collections.abc import Container
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from bucketlog_lab.store.faults import Fault, key_in_bucket
+from bucketlog_lab.store.faults import Fault, bucket_in, key_in_bucket
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.server.links import Route, Wire
-from bucketlog_lab.store.server.tallies import LINK_SLOTS, READ_LIMIT_SLOT, WRITE_LIMIT_SLOT, Slot, Tallies
-from bucketlog_lab.store.settings import PROFILES, Profile, Settings
+from bucketlog_lab.store.server.tallies import EXPRESS_LIMIT_SLOTS, LIMIT_SLOTS, LINK_SLOTS, Slot, Tallies
+from bucketlog_lab.store.settings import EXPRESS_PROFILES, PROFILES, Profile, Settings
 
-READS = ("GET", "HEAD", "LIST")
+READS = ("GET", "HEAD", "LIST", "SESSION")
 
 
 class Orders(Struct, frozen=True):
@@ -32,14 +32,16 @@ class Armed:
         self.seed = seed
         self.in_force = True
         self.holding: list[asyncio.Future[None]] = []
-        self.occupied: dict[str, list[Request]] = {}  # by key: the PUTs that this fault is holding up
+        self.occupied: dict[str, list[Request]] = {}  # by path: the PUTs that this fault is holding up
         self._methods = fault.methods()
+        self._bucket = bucket_in(fault.prefix)
         self._prefix = key_in_bucket(fault.prefix)
 
     def aims_at(self, request: Request) -> bool:
         return (
             request.kind in self._methods
             and self.fault.client in (None, request.client)
+            and self._bucket in (None, request.bucket)
             and (not self._prefix or any(subject.startswith(self._prefix) for subject in request.subjects))
         )
 
@@ -78,8 +80,8 @@ class Injector:
         self.busy_keys = tallies.busy_keys
         self._tallies = tallies
         self._worker = worker
-        self._read_limit = tallies.slot(READ_LIMIT_SLOT, worker)
-        self._write_limit = tallies.slot(WRITE_LIMIT_SLOT, worker)
+        self._limits = [tallies.slot(number, worker) for number in LIMIT_SLOTS]
+        self._express_limits = [tallies.slot(number, worker) for number in EXPRESS_LIMIT_SLOTS]
         self._latencies = random.Random(f"0 {worker}")
 
     def obey(self, orders: Orders) -> None:
@@ -128,13 +130,21 @@ class Injector:
                 return armed
         return None
 
+    def profile_of(self, request: Request) -> Profile | None:
+        name = self.settings.profile
+        return EXPRESS_PROFILES[name] if name and request.is_express else self.profile
+
     def latency_s(self, profile: Profile, request: Request) -> float:
-        latency = (
-            profile.listing if request.kind == "LIST" else profile.read if request.kind in READS else profile.write
-        )
+        if request.kind in ("LIST", "SESSION"):
+            latency = profile.listing
+        elif request.kind in READS:
+            latency = profile.read
+        else:
+            latency = (request.is_conditional_put() and profile.conditional_write) or profile.write
         return self._latencies.lognormvariate(*latency.lognormal())
 
     def admit(self, profile: Profile, request: Request) -> bool:
+        reads, writes = self._express_limits if request.is_express else self._limits
         if request.kind in READS:
-            return self._read_limit.admit(profile.reads_per_s, 1)
-        return self._write_limit.admit(profile.writes_per_s, len(request.subjects))
+            return reads.admit(profile.reads_per_s, 1)
+        return writes.admit(profile.writes_per_s, len(request.subjects))

@@ -9,28 +9,28 @@ from bucketlog_lab.store.stats import Row, Stats
 
 class Meter:
     def __init__(self) -> None:
-        self._counts: defaultdict[tuple[str, str, int], list[int]] = defaultdict(lambda: [0, 0, 0])
+        self._counts: defaultdict[tuple[str, str, int, bool], list[int]] = defaultdict(lambda: [0, 0, 0])
         self.lags_ms: Counter[int] = Counter()
 
     def note_lag(self, lag_s: float) -> None:
         self.lags_ms[max(0, round(lag_s * 1000))] += 1
 
     def count(self, request: Request, status: int, bytes_out: int) -> None:
-        counts = self._counts[request.client, request.kind, status]
+        counts = self._counts[request.client, request.kind, status, request.is_express]
         counts[0] += 1
         counts[1] += request.head_bytes + len(request.body)
         counts[2] += bytes_out
 
     def rows(self, client: str | None) -> list[Row]:
         return Stats(
-            Row(site_of(name), kind, status, *counts)
-            for (name, kind, status), counts in self._counts.items()
+            Row(site_of(name), kind, status, counts[0], counts[1], counts[2], is_express)
+            for (name, kind, status, is_express), counts in self._counts.items()
             if client in (None, name)
         ).rows
 
     def requests_by_client(self) -> list[tuple[str, int]]:
         """A client may come more than once."""
-        return [(client, counts[0]) for (client, _, _), counts in self._counts.items()]
+        return [(client, counts[0]) for (client, *_), counts in self._counts.items()]
 
     def clear(self) -> None:
         self._counts.clear()

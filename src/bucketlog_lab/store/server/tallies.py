@@ -17,9 +17,9 @@ from xxhash import xxh3_64_intdigest
 from bucketlog_lab.store.settings import MAX_LINKS
 
 SLOTS: Final = 4096
-READ_LIMIT_SLOT: Final = 0
-WRITE_LIMIT_SLOT: Final = 1
-LINK_SLOTS: Final = range(2, 2 + 2 * MAX_LINKS)  # one for each direction
+LIMIT_SLOTS: Final = 0, 1  # reads and writes
+EXPRESS_LIMIT_SLOTS: Final = 2, 3
+LINK_SLOTS: Final = range(4, 4 + 2 * MAX_LINKS)  # one for each direction
 FAULT_SLOTS: Final = range(LINK_SLOTS.stop, SLOTS)
 BUSY_KEYS: Final = 1 << 14
 BURST_S: Final = 0.2  # an idle rate limit saves up this much of its rate
