@@ -6,6 +6,7 @@ import logging
 import math
 import os
 import random
+import re
 import resource
 import select
 import sys
@@ -37,6 +38,9 @@ else:
 BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
 _SHARED_MEMORY = "/dev/shm"
 _MOUNTS = "/proc/self/mounts"
+_MOUNT_COMMAND = ["/sbin/mount"]
+_MOUNT_TIMEOUT_S = 10.0  # it can hang on a share that has gone
+_NOT_BACKED_UP = b"com.apple.metadata:com_apple_backup_excludeItem"  # the attribute that `tmutil addexclusion` sets
 _OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
 _LEAST_WAIT_S = 0.1  # for a job's clock, which may be standing just short of a deadline
 _LONGEST_LOOK_S = 1.0  # at a job's clock, which renewals move in steps
@@ -289,12 +293,32 @@ def allow_open_files() -> None:
 
 
 def file_system_of(path: Path) -> str:
-    """Its type, such as ext4. Empty where the system does not list its mounts as Linux does."""
-    kinds = {}
-    with suppress(OSError), open(_MOUNTS, "rb") as file:
-        for _, place, kind, *_ in map(bytes.split, file):
-            kinds[Path(os.fsdecode(place.decode("unicode_escape").encode("latin-1")))] = kind.decode()
+    """Its type, such as ext4. Empty if the system does not list its mounts."""
+    kinds = {Path(os.fsdecode(place)): kind.decode() for place, kind in _mounts()}
     return next((kinds[folder] for folder in (path.resolve(), *path.resolve().parents) if folder in kinds), "")
+
+
+def _mounts() -> Iterator[tuple[bytes, bytes]]:
+    """The place and type of each."""
+    import subprocess
+
+    with suppress(OSError, subprocess.SubprocessError):
+        if sys.platform == "darwin":
+            listing = subprocess.check_output(_MOUNT_COMMAND, timeout=_MOUNT_TIMEOUT_S)
+            yield from re.findall(rb" on (/.*) \(([^,()]+)[^()]*\)$", listing, re.MULTILINE)
+        else:
+            for _, place, kind, *_ in map(bytes.split, Path(_MOUNTS).read_bytes().splitlines()):
+                yield place.decode("unicode_escape").encode("latin-1"), kind
+
+
+def keep_from_time_machine(folder: Path) -> None:
+    """Its backups would outlive an erasure, and fill with files that the bucket can give again."""
+    if sys.platform == "darwin":
+        import ctypes
+        import plistlib
+
+        value = plistlib.dumps("com.apple.backupd", fmt=plistlib.FMT_BINARY)
+        ctypes.CDLL(None).setxattr(os.fsencode(folder), _NOT_BACKED_UP, value, ctypes.c_size_t(len(value)), 0, 0)
 
 
 def usable_cores() -> int:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from bucketlog.environment import keep_from_time_machine
 from bucketlog.errors import DiskError, NotRestored
 from bucketlog.local.disk import Descriptor, disk_errors, entries, is_folder, replace_file, sync
 from bucketlog.local.group import hand_group_down
@@ -93,6 +94,7 @@ def keep_private(folder: Path) -> None:
                 is_shared = found.st_mode & (stat.S_ISGID | stat.S_IWGRP) or found.st_gid != os.getegid()
                 path.chmod(stat.S_IMODE(found.st_mode) & ~(stat.S_IRWXO if is_shared else stat.S_IRWXO | stat.S_IRWXG))
         keep_from_git(folder)
+    keep_from_time_machine(folder)
 
 
 def asides_of(folder: Path) -> set[Path]:
@@ -140,6 +142,7 @@ def make_folder(folder: Path) -> None:
             folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
         hand_group_down(folder)
         keep_from_git(folder)
+    keep_from_time_machine(folder)
 
 
 def keep_from_git(folder: Path) -> None:

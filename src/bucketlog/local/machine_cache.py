@@ -10,7 +10,7 @@ from typing import Final
 
 from xxhash import xxh3_128_digest
 
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, keep_from_time_machine
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
 from bucketlog.local.lazy import lazy
@@ -163,4 +163,5 @@ def private_folder(env: Environment, name: str) -> Path | None:
             folder.chmod(0o700)
     except OSError:
         return None
+    keep_from_time_machine(folder)
     return folder

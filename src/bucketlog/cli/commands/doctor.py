@@ -20,7 +20,10 @@ from bucketlog.jobs.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 from bucketlog.resets.standing import examine
 
-_SHARED_FILE_SYSTEMS = "virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"
+_SHARED_FILE_SYSTEMS = (
+    *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),
+    *("smbfs", "afpfs", "webdav"),  # macOS's names
+)
 
 
 @takes(Option("[URL]", "s3://bucket/prefix; this checkout's store unless given"))

@@ -1,6 +1,7 @@
 """All of a command's processes, and what the system offers an unprivileged process for keeping hold of them."""
 
 import fcntl
+import math
 import os
 import signal
 import stat
@@ -144,12 +145,14 @@ class Listing:
         self._known: set[tuple[int, int]] = set()
         self._listed: list[Process] = []
         self._listed_at = 0.0
+        self.due_at = math.inf  # `ps` is not waited for past this, and the last listing stands in
 
     def children(self, group: int | None) -> dict[int, list[Process]]:
         """By parent. An orphan counts as ours if it was seen before, or is in that group or in our session."""
         keeper = os.getpid()
         now = time.clock_gettime(time.CLOCK_MONOTONIC)
-        if listed := [each for each in _list() if each.group != keeper]:  # which has only the keeper and `ps`
+        processes = _list(min(_PS_TIMEOUT_S, self.due_at - now)) if now < self.due_at else []
+        if listed := [each for each in processes if each.group != keeper]:  # which has only the keeper and `ps`
             self._listed, self._listed_at = listed, now
         elif now < self._listed_at + _STALE_S:
             listed = self._listed
@@ -173,14 +176,12 @@ def _is_in(keeper: int, process: Process) -> bool:
     return False
 
 
-def _list() -> list[Process]:
+def _list(timeout_s: float) -> list[Process]:
     import subprocess
 
     output, processes = b"", list[Process]()
     with suppress(OSError, subprocess.TimeoutExpired):  # the command's group can still be signalled
-        output = subprocess.run(
-            _PS, env={"LC_ALL": "C", "TZ": "UTC"}, capture_output=True, timeout=_PS_TIMEOUT_S
-        ).stdout
+        output = subprocess.run(_PS, env={"LC_ALL": "C", "TZ": "UTC"}, capture_output=True, timeout=timeout_s).stdout
     for line in output.splitlines():
         with suppress(ValueError):
             pid, parent, group, state, *date, words = line.split(maxsplit=9)
@@ -205,6 +206,11 @@ class Family:
         """Call it after reaping any child: the number of a group that has emptied may be given to another."""
         if not self._signal_group(0):
             self._group = None
+
+    def expect_freeze(self, in_s: float) -> None:
+        """No look at the processes may hold it up."""
+        if self._listing:
+            self._listing.due_at = time.clock_gettime(time.CLOCK_MONOTONIC) + in_s
 
     def lay_tripwires(self) -> None:
         members = self._members()
@@ -235,7 +241,7 @@ class Family:
             return
         if self._listing:  # `ps` is too slow to wait for, even to learn who was stopped before
             self._stopped_before = set()
-            self._signal_group(signal.SIGSTOP)
+            self._stop_without_looking()
         signalled: set[int] = set()
         while True:  # until none has forked behind our back
             members = self._members(with_nested=False)
@@ -266,7 +272,7 @@ class Family:
 
     def kill(self) -> bool:
         """False once there was nobody left to kill."""
-        self._signal_group(signal.SIGSTOP)  # finding the others takes time
+        self._stop_without_looking()
         # Children come first: the kernel wakes a stopped group whose parent dies.
         killed = [member.send(signal.SIGKILL) for member in reversed(self._members())]
         self._signal_group(signal.SIGKILL)
@@ -280,6 +286,16 @@ class Family:
     def may_hold_output(self) -> bool:
         """Whether any is busy or reads from a pipe, as a filter does that has yet to pass on all of its input."""
         return any(member.state in _BUSY or _reads_pipe(member) for member in self._members())
+
+    def _stop_without_looking(self) -> None:
+        """The group, and whoever `ps` last showed. Finding the others takes time."""
+        self._signal_group(signal.SIGSTOP)
+        if self._listing:
+            self.expect_freeze(0)
+            for member in self._members(with_nested=False):
+                if member.name != WATCHDOG_NAME:
+                    member.send(signal.SIGSTOP)
+            self.expect_freeze(math.inf)
 
     def _members(self, with_nested: bool = True) -> list[Process]:
         """Oldest first, without zombies.

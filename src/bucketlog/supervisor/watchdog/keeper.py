@@ -116,6 +116,8 @@ class _Command:
             self._read(self._holder)
         times = self._times
         now = max(uptime, wall - times.booted_at)
+        if now < times.freeze_at:
+            self._family.expect_freeze(times.freeze_at - now)
         if now >= times.freeze_at and self._state is not _CommandState.GATED:
             self._state = _CommandState.FROZEN
             self._family.freeze()
