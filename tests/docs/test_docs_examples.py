@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import sys
+from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
@@ -119,17 +120,25 @@ def test_the_recipe_for_a_deploy_lock(db, url):
     assert (db.get("deploys/production").value, db.leases()) == ("v42", [])
 
 
+def test_the_recipe_for_a_deploy_lock_ends_a_deploy_that_hangs(db, url):
+    script = recipe("A deploy lock", url).replace("set -e\n", "sleep 1000; exit\n").replace(" 1800 ", " 1 ")
+    assert run_shell(f"{script.rstrip()} || echo exit $?").endswith("exit 142\n")  # so `sleep` has let go of the output
+    assert db.leases() == []
+
+
 @pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 def test_the_recipe_for_another_language(db, url):
     for _ in "absent", "present":
         assert run("node", "-e", recipe("From another language", url)) == "api\n"
+        db.put("owner", "x" * 2_000_000)
 
 
 def test_the_recipe_for_old_results(db, url):
-    days = [run("date", "-d", f"{ago} days ago", "+%F").strip() for ago in (90, 1)]
-    db.commit(put={f"results/{day}/a": 1 for day in days})
-    run_shell(recipe("Keeping 90 days of results", url))
-    assert list(db.scan().keys()) == [f"results/{days[1]}/a"]
+    keys = [f"results/{date.today() - timedelta(days=ago)}/a" for ago in (400, 93, 90, 88, 1)]
+    db.commit(put=dict.fromkeys(["results/2", *keys], 1))
+    for _ in "some are old", "none is":
+        run_shell(recipe("Keeping 90 days of results", url))
+        assert list(db.scan().keys()) == ["results/2", *keys[3:]]
 
 
 def test_the_recipe_for_being_on_call(db, url):
