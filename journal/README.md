@@ -296,6 +296,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
 | [other-34](bug-other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
+| [other-35](bug-other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
 | [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
 | [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
 | [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
@@ -344,10 +345,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-27](bug-lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
 | [lead-28](bug-lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
 | [lead-29](bug-lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
-| [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | open |
+| [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
-| [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
+| [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
 | [local-04](bug-local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
 | [local-05](bug-local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
 | [local-06](bug-local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
@@ -590,3 +591,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | open |
 | [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |
 | [slots-01](bug-slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |
+| [tables-01](bug-tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |

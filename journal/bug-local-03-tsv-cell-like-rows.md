@@ -1,6 +1,6 @@
 # local-03: a sound TSV whose quoted cell looked like rows was split into them
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -8,14 +8,18 @@ Showed: A made-up key was stored, and other cells kept their quotes. The same ta
 
 Cause: The doubt about such a cell counted as a stray quote, which makes a TSV's quotes text.
 
-Fix: It does not if any cell escapes a quote, and the file is refused.
+First fix: It did not count if any cell escaped a quote. With no escaped quote, the file is byte for byte one of whole rows
+with two stray quotes, which the manual promised to read as text. No rule can give each its own reading.
 
-Cost: None known.
+Fix: Such a file is refused until `--quoting` says which it is. A TSV's quotes are text only if its start cannot be from a
+program that quotes. Two more files with two readings are refused likewise: one with both a stray and an escaped quote,
+which kept its escapes, and one with a cell such as `"Heroes"` below an unquoted header, which lost its quotes. A cell that
+holds a comma, a semicolon or nothing, or has a space at either end, still loses its quotes, since spreadsheets and
+databases quote those.
 
-Test: `test_a_tsv_that_escapes_its_quotes_is_refused_if_a_cell_looks_like_rows`.
-`test_a_tsv_whose_quoted_cell_looks_like_rows_is_not_split` is expected to fail.
+Cost: An upgrade step for those files.
 
-Given up: With no escaped quote, the file is byte for byte one of whole rows with two stray quotes, which every
-release's manual promises to read as text. Refusing both was tried, and failed five tests of that promise, such as
-`test_stray_quotes_in_tsv_are_text`. No rule can give each its own reading, and stray quotes are far commoner than tabs
-inside a cell.
+Also tried: 222 variants of small CSV, TSV and JSON Lines files, as people and spreadsheets save them, made by a script.
+Each was stored as written or refused. A row of totals is a record like any other.
+
+Test: `test_a_tsv_with_two_readings_is_refused_until_one_is_chosen`.

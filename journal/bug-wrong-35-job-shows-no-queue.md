@@ -13,4 +13,4 @@ Fix: A claim and its attempt record the queue and priority, so a later `apply` d
 run. Any other job shows its name's queue. The store has no priority for a name, so a waiting job's stays `null` unless it
 was given one.
 
-Test: `test_every_call_shows_a_job_in_the_queue_that_its_definition_gives_it`.
+Test: `test_every_call_shows_a_job_in_the_queue_that_its_definition_gives_it` and the one after it.

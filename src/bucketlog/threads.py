@@ -51,7 +51,7 @@ class _Threads:
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future = Future[T]()
-        task = partial(copy_context().run, _settle, future, work)
+        task = partial(copy_context().run, settle, future, work)
         with self._lock:
             if isinstance(work, MayStall):
                 self._start(task)
@@ -82,7 +82,7 @@ class _Threads:
             del task
 
 
-def _settle(future: Future[T], work: Callable[[], T]) -> None:
+def settle(future: Future[T], work: Callable[[], T]) -> None:
     if future.set_running_or_notify_cancel():
         try:
             future.set_result(work())

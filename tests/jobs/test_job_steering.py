@@ -186,3 +186,16 @@ async def test_every_call_shows_a_job_in_the_queue_that_its_definition_gives_it(
     await db.work(starts.definition(queue="gpu"), queues=["gpu"], until_idle=True)
     jobs += await db.jobs.list("done")
     assert [job.queue for job in jobs] == ["gpu"] * 10
+
+
+@virtual
+async def test_a_job_is_shown_with_the_queue_and_priority_that_it_ran_with(world, starts):
+    runner = await apply_and_start(world, "a", starts.definition(queue="gpu", priority=5), queues=["gpu"])
+    db = (await world.start("b", max_staleness=0)).db
+    await db.jobs.submit("job", "one", {"seconds": 30})
+    await until(lambda: starts)
+    await db.apply(starts.definition(queue="cpu"))
+    running, done = await db.jobs.show("one"), await db.jobs.wait("one")
+    runner.control.drain()
+    assert (running.state, done.state) == ("running", "done")
+    assert {(it.queue, it.priority) for it in (running, done, *done.attempts)} == {("gpu", 5)}

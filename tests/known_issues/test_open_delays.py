@@ -1,22 +1,12 @@
 """Open bugs in which something waits for far longer than it should."""
 
 import asyncio
-import signal
-import subprocess
-import sys
 
-from open_bugs import comes_true, expect, expect_no, open_bug
+from open_bugs import expect, expect_no, open_bug
 from writer.test_starved_transactions import repeat
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import true_time, virtual
-
-IMPORT_STDIN = """
-import signal, sys, bucketlog
-signal.signal(signal.SIGINT, signal.default_int_handler)
-with bucketlog.open() as db:
-    db.import_file(sys.stdin.buffer)
-"""
 
 
 @open_bug("large-01")
@@ -60,12 +50,3 @@ async def test_each_of_sixteen_far_writers_of_large_commits_gets_through(world):
     nodes = [await world.start(f"far{n}") for n in range(16)]
     waits = await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
     expect(max(waits) < 2 * (3 + 12 * 0.25), f"a write took {max(waits):.0f} s")
-
-
-@open_bug("lead-30")
-def test_ctrl_c_ends_a_program_that_is_importing_from_a_silent_pipe(cli):
-    program = cli.start("-c", IMPORT_STDIN, command=[sys.executable], stdin=subprocess.PIPE)
-    program.stdin.write(b"\n" * 200_000)  # more than a pipe holds, so this returns once the import is reading
-    program.stdin.flush()
-    program.send_signal(signal.SIGINT)
-    expect(comes_true(10, lambda: program.poll() is not None), "it waits at exit for the pipe's writer")

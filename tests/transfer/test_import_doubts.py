@@ -276,3 +276,30 @@ def test_a_byte_order_mark_inside_quotes_is_text(tuning):
 def test_spare_delimiters_do_not_hide_a_stray_quote(tuning):
     with pytest.raises(InvalidInput, match="--quoting none"):
         imported(b'id,title\n1,12" single,\n2,"Heroes",\n', tuning, key="id")
+
+
+@pytest.mark.parametrize(
+    ("rows", "as_text", "as_quoted"),
+    [
+        (b'b\t"p\tq\nr\ts"\ty\n', ['"p', 's"'], ["p\tq\nr\ts"]),
+        (b'a\t"Heroes"\tx\r\nb\tLow\ty\r\n', ['"Heroes"', "Low"], ["Heroes", "Low"]),
+        (b'a\t"say ""hi"""\tx\nb\tRail 36"\ty\n', ['"say ""hi"""', 'Rail 36"'], ['say "hi"', 'Rail 36"']),
+    ],
+)
+def test_a_tsv_with_two_readings_is_refused_until_one_is_chosen(rows, as_text, as_quoted, tuning):
+    data = b"id\tnote\tz\n" + rows
+    with pytest.raises(InvalidInput, match=r"--quoting none.*--quoting double"):
+        imported(data, tuning, key="id")
+    for quoting, notes in ("none", as_text), ("double", as_quoted):
+        assert [row["note"] for row in imported(data, tuning, key="id", quoting=quoting).values()] == notes
+
+
+@pytest.mark.parametrize("data", [b'"id"\t"note"\n"a"\t"Lee, Ann"\n', b'id\tnote\na\t"Lee, Ann"\n'])
+def test_a_tsv_from_a_program_that_quotes_needs_no_choice(data, tuning):
+    assert imported(data, tuning, key="id") == {"a": {"id": "a", "note": "Lee, Ann"}}
+
+
+@pytest.mark.parametrize("ending", ["\n", "\r\n"])
+def test_a_quoted_carriage_return_in_the_first_row_changes_no_cell(ending, tuning):
+    data = f'id,"a\rb"{ending}1,"c\rd"{ending}'.encode()
+    assert imported(data, tuning, key="id") == {"1": {"id": "1", "a\rb": "c\rd"}}

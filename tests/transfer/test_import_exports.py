@@ -26,13 +26,18 @@ def names_in(records):
     return [record["name"] for record in records.values()]
 
 
-@pytest.mark.parametrize("names", [SHELVES, ["Hook", '"Best" glue', '"Quoted"'], ["a", "b", '"Open', "c"]])
+@pytest.mark.parametrize(
+    "names", [[*SHELVES, 'Rail 48"'], ["Hook", '"Best" glue', '"Quoted"'], ["a", "b", '"Open', "c"]]
+)
 def test_stray_quotes_in_tsv_are_text(names, tuning):
     assert names_in(imported(table(names, "\t"), tuning, key="id")) == names
 
 
 def test_a_tsv_of_one_column_loses_no_row(tuning):
-    assert {*imported("\n".join(["name", *SHELVES]).encode(), tuning, key="name", format="tsv")} == {*SHELVES}
+    data = "\n".join(["name", *SHELVES]).encode()
+    with pytest.raises(InvalidInput, match="--quoting none"):
+        imported(data, tuning, key="name", format="tsv")
+    assert {*imported(data, tuning, key="name", format="tsv", quoting="none")} == {*SHELVES}
 
 
 def test_a_spreadsheets_tsv_is_quoted(tuning):
@@ -42,13 +47,12 @@ def test_a_spreadsheets_tsv_is_quoted(tuning):
 
 def test_a_stray_quote_far_into_a_tsv_swallows_nothing(tuning):
     names = ["x" * 600_000] * 4 + SHELVES
-    if tuning is TINY:
-        with pytest.raises(InvalidInput, match=r"Line 6: .*--quoting none"):
-            imported(table(names, "\t"), tuning, key="id")
-    assert names_in(imported(table(names, "\t"), tuning, key="id", quoting="none" if tuning is TINY else None)) == names
+    with pytest.raises(InvalidInput, match=r"Line 6: .*--quoting none"):
+        imported(table(names, "\t"), tuning, key="id")
+    assert names_in(imported(table(names, "\t"), tuning, key="id", quoting="none")) == names
 
 
-@pytest.mark.parametrize("delimiter", ",;|")
+@pytest.mark.parametrize("delimiter", ",;|\t")
 def test_a_quoted_csv_cell_that_seems_to_hold_rows_needs_a_choice(delimiter, tuning):
     data = table(SHELVES, delimiter)
     with pytest.raises(InvalidInput, match=r"Line 2: .*closes in line 4.*--quoting none.*--quoting double"):

@@ -3,6 +3,9 @@
 import gzip
 import io
 import os
+import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -104,3 +107,43 @@ def test_a_named_pipe_is_written_to_and_read_from(db, tmp_path):
     assert db.import_file(pipe).records == 5000
     exporter.join()
     assert pipe.is_fifo() and records_of(db) == RECORDS
+
+
+PROGRAM = """
+import signal, sys, bucketlog
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with bucketlog.open(sys.argv[1]) as db:
+    {}
+"""
+
+
+@pytest.mark.parametrize(
+    "call", ["import_file(sys.stdin.buffer)", "import_file('/dev/stdin')", "export(sys.stdout.buffer)"]
+)
+def test_ctrl_c_ends_a_program_whose_pipe_has_an_idle_other_end(db, tmp_path, call):
+    db.put("k", "v" * 2_000_000)
+    command = [sys.executable, "-c", PROGRAM.format(f"db.{call}"), tmp_path / "a"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        if "import" in call:
+            program.stdin.write(b"\n" * 200_000)  # more than a pipe holds, so this returns once the import is reading
+            program.stdin.flush()
+        else:
+            program.stdout.read(1)
+        program.send_signal(signal.SIGINT)
+        assert program.wait(60) == -signal.SIGINT
+
+
+def test_pipes_carry_what_their_buffers_already_hold(db):
+    def feed():
+        with open(writing, "wb") as pipe:
+            pipe.write(b"skipped\n" + lines_of(RECORDS))
+
+    reading, writing = os.pipe()
+    threading.Thread(target=feed).start()
+    with open(reading, "rb") as pipe:
+        assert pipe.readline() == b"skipped\n"
+        assert db.import_file(pipe).records == len(RECORDS)
+    with subprocess.Popen(["sed", "-n", "1p;$="], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sed:
+        sed.stdin.write(b"first\n")
+        db.export(sed.stdin)
+        assert sed.communicate()[0] == b"first\n%d\n" % (len(RECORDS) + 1)

@@ -33,6 +33,7 @@ _BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
 _CELL_WITH_QUOTE: Final = rb'(?m)(?:^(?:\xef\xbb\xbf)?|%b)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"%b\n]++("))'
 _ESCAPING_CELL: Final = re.compile(rb'(?:^|\t)"[^"\t\n]++""', re.MULTILINE)  # as only a writer that quotes makes one
+_NEEDLESSLY_QUOTED_CELL: Final = re.compile(rb'(?:^|\t)"[^\s",;][^\t\r\n",;]*+(?<! )"(?=[\t\r\n])', re.MULTILINE)
 _SEP_LINE: Final = re.compile(rb'\s*"?sep=([\t!#-~])"?[,;\t ]*\r*\n', re.IGNORECASE)  # Excel's
 
 
@@ -147,22 +148,28 @@ def _first(chunks: Iterator[Chunk]) -> list[Chunk]:
 
 
 def _settle_quoting(chunks: Iterator[Chunk], dialect: Dialect) -> tuple[Dialect, Iterator[Chunk]]:
-    """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting. The file's start shows which."""
+    """Spreadsheets quote TSV as they do CSV, and the format itself has no quoting.
+
+    Its quotes are text only if its start cannot be from a program that quotes.
+    """
     held = _first(chunks)
     sample = Chunk(1, b"".join(chunk.data for chunk in held))
     is_stray = _stray_quote_at(sample.data, dialect) is not None
     try:
-        _check_quotes(sample, dialect)
+        _check_quotes(sample, replace(dialect, quoting="double"))
     except BadLine as error:
         may_close_later = isinstance(error, Unclosed) and len(sample.data) >= _SAMPLE_BYTES
-        is_stray |= isinstance(error, BadQuotes) and not (may_close_later or _ESCAPING_CELL.search(sample.data))
-    if is_stray and _are_rows(io.BytesIO(sample.data), dialect):
+        is_stray |= isinstance(error, BadQuotes) and not may_close_later
+    if is_stray and not _ESCAPING_CELL.search(sample.data) and _are_rows(io.BytesIO(sample.data), dialect):
         dialect = replace(dialect, quoting="none")
     return dialect, chain(held, chunks)
 
 
 def _quoted_one_way(header: Chunk, chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
-    """A spreadsheet would have quoted a cell that holds a quote, so such a one puts the others' quotes in doubt."""
+    """A spreadsheet would have quoted a cell that holds a quote, so such a one puts the others' quotes in doubt.
+
+    So does a plain cell in quotes, in TSV: a program that quotes all text would have quoted the header too.
+    """
     has_quoted_cell, stray_line = False, 0
     for chunk in chain([header], chunks):
         if chunk is not header:
@@ -173,6 +180,12 @@ def _quoted_one_way(header: Chunk, chunks: Iterator[Chunk], dialect: Dialect) ->
                 stray_line = chunk.first_line + data.count(b"\n", 0, at)
             if has_quoted_cell and stray_line:
                 raise BadQuotes(stray_line, f"A quote stands inside a cell. {_IF_TEXT}; if not, --quoting double")
+            needless = dialect.delimiter == "\t" and _NEEDLESSLY_QUOTED_CELL.search(data)
+            if needless and _are_rows(io.BytesIO(data), dialect):
+                line = chunk.first_line + data.count(b"\n", 0, needless.start())
+                raise BadQuotes(
+                    line, f"A cell is in quotes that it does not need. {_IF_TEXT}; if not, --quoting double"
+                )
 
 
 def _check_quotes(chunk: Chunk, dialect: Dialect) -> None:

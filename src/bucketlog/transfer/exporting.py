@@ -1,13 +1,11 @@
 """Writes records as JSON Lines of {"key", "value"}."""
 
 import gzip
-import io
 import os
 import re
-import select
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import IO, Final, cast
 
@@ -18,6 +16,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
+from bucketlog.transfer.streams import write_until_stopped
 
 _ESCAPED: Final = bytes(range(32)) + b'"\\'
 _DESCRIPTOR: Final = re.compile(r"/dev/std(out|err)|/(dev|proc/[^/]+)/fd/[0-9]+")
@@ -47,26 +46,10 @@ def write_lines(batches: Iterable[Columns], stream: IO[bytes], stop: threading.E
             keys = [json.encode(key.decode())[1:-1] for key in keys]
         pieces = [b'{"key":"', b"", b'","value":', b"", b"}\n"] * len(keys)
         pieces[1::5], pieces[3::5] = keys, values
-        _write_all(stream, b"".join(pieces))
+        write_until_stopped(stream, stop, b"".join(pieces))
         count += len(keys)
     stream.flush()
     return count
-
-
-def _write_all(stream: IO[bytes], data: bytes) -> None:
-    """An unbuffered stream may take only some, or if it is non-blocking, none. Other objects may give no count."""
-    while data:
-        written: int | None = stream.write(data)
-        if written is None and _is_non_blocking(stream):
-            select.select([], [stream], [])
-        else:
-            data = b"" if written is None else data[written:]
-
-
-def _is_non_blocking(stream: IO[bytes]) -> bool:
-    with suppress(OSError):
-        return isinstance(stream, io.RawIOBase) and not os.get_blocking(stream.fileno())
-    return False
 
 
 def is_descriptor(path: Path) -> bool:

@@ -72,8 +72,8 @@ class Importer:
                 self._workspace.release()
 
     def _sort(self, stop: threading.Event) -> tuple[Workspace, list[Run]]:
-        with opened(self._file, self._options.encoding) as source:
-            jobs = self._jobs(source, stop)
+        with opened(self._file, self._options.encoding, stop) as source:
+            jobs = self._jobs(source)
             firsts = list(islice(jobs, 2))
             workspace = self._workspace = self._workspace_for(firsts)
             if stop.is_set():
@@ -105,9 +105,9 @@ class Importer:
                 "Nothing was imported. Choose another --key, or pass --duplicates last to keep the last of each."
             )
 
-    def _jobs(self, source: Source, stop: threading.Event) -> Iterator[Sort]:
+    def _jobs(self, source: Source) -> Iterator[Sort]:
         tuning = self._env.tuning
-        chunks = source.chunks(tuning.import_chunk_lines, tuning.import_chunk_bytes, stop)
+        chunks = source.chunks(tuning.import_chunk_lines, tuning.import_chunk_bytes)
         self._progress("reading", 0, source.size)
         layout, chunks = self._layout(chunks)
         for chunk in chunks:

@@ -16,15 +16,16 @@ from typing import IO, Any, Final
 
 from msgspec import Struct
 
-from bucketlog.environment import read_some
 from bucketlog.errors import InvalidInput
 from bucketlog.local.workers import raise_if_stopped
 from bucketlog.protocol.documents import MAX_VALUE_BYTES
+from bucketlog.transfer.streams import read_until_stopped
 
 File = str | os.PathLike[str] | IO[bytes]
 
 MAX_LINE_BYTES: Final = 8 * MAX_VALUE_BYTES  # room for the largest value with every character escaped
 _BLOCK_BYTES: Final = 1 << 20
+_FIRST_ROWS_END: Final = re.compile(rb'(?:(?:\A|[,;\t|] ?)"(?:[^"]++|"")*+"|[^\r\n])*+(\r{0,2}\n|\r)')
 _GZIP_MAGIC: Final = b"\x1f\x8b"
 _NAME_THE_ENCODING: Final = (
     "Name the file's encoding with --encoding, such as cp1252 for Excel's CSV or utf-16 for its Unicode text"
@@ -56,8 +57,11 @@ def text_of(data: bytes, first_line: int) -> str:
 class Source(io.RawIOBase):
     """Counts what it reads, and can look at the start of a stream that cannot seek."""
 
-    def __init__(self, stream: IO[bytes], encoding: str | None, is_named_gzip: bool = False) -> None:
-        self._stream = stream
+    def __init__(
+        self, stream: IO[bytes], encoding: str | None, stop: threading.Event, is_named_gzip: bool = False
+    ) -> None:
+        self._read = partial(read_until_stopped, stream, stop)
+        self._stop = stop
         self._is_named_gzip = is_named_gzip
         self._encoding = encoding
         self._ahead = b""
@@ -71,18 +75,18 @@ class Source(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        data = self._ahead[: len(buffer)] or read_some(self._stream, len(buffer))
+        data = self._ahead[: len(buffer)] or self._read(len(buffer))
         self._ahead = self._ahead[len(data) :]
         self.bytes_read += len(data)
         buffer[: len(data)] = data
         return len(data)
 
-    def chunks(self, most_lines: int, most_bytes: int, stop: threading.Event) -> Iterator[Chunk]:
+    def chunks(self, most_lines: int, most_bytes: int) -> Iterator[Chunk]:
         """The same bytes always give the same chunks, which is how a rerun knows finished work."""
         held: list[bytes] = []
         first_line, lines, size, unfinished = 1, 0, 0, 0
         for block in self._blocks():
-            raise_if_stopped(stop)
+            raise_if_stopped(self._stop)
             while block:
                 count = block.count(b"\n")
                 if unfinished + (block.find(b"\n") if count else len(block)) > MAX_LINE_BYTES:
@@ -104,7 +108,7 @@ class Source(io.RawIOBase):
     def _blocks(self) -> Iterator[bytes]:
         """In UTF-8 with no byte-order mark, and with a line feed at the end of each line."""
         try:
-            while len(self._ahead) < len(_GZIP_MAGIC) and (more := read_some(self._stream, 1)):
+            while len(self._ahead) < len(_GZIP_MAGIC) and (more := self._read(1)):
                 self._ahead += more
             if self._is_named_gzip and not self._ahead:
                 raise EOFError("the file is empty")
@@ -138,18 +142,19 @@ def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:
 
 
 def _with_line_feeds(blocks: Iterator[bytes]) -> Iterator[bytes]:
-    """A carriage return may be part of a cell, so it ends lines only in a file whose first line ends so."""
+    """A carriage return may be part of a cell, so it ends lines only in a file whose first row ends so."""
     for block in blocks:
         if block.endswith(b"\r"):
             block += next(blocks, b"")
-        if ending := re.search(rb"\r{0,2}\n|\r", block):
+        if ending := re.search(rb"(\r{0,2}\n|\r)", block):
+            ending = (b"\r" in block and _FIRST_ROWS_END.match(block)) or ending
             break
         yield block
     else:
         return
     after_return = False
     for part in chain([block], blocks):
-        if ending[0] == b"\r":
+        if ending[1] == b"\r":
             yield (part.removeprefix(b"\n") if after_return else part).replace(b"\r\n", b"\n").replace(b"\r", b"\n")
             after_return = part.endswith(b"\r")
         else:
@@ -168,15 +173,15 @@ def require_binary(stream: object, method: str) -> None:
 
 
 @contextmanager
-def opened(file: File, encoding: str | None) -> Iterator[Source]:
+def opened(file: File, encoding: str | None, stop: threading.Event) -> Iterator[Source]:
     """A stream of the caller's stays open."""
     if not isinstance(file, str | os.PathLike):
         require_binary(file, "read")
-        yield Source(file, encoding)
+        yield Source(file, encoding, stop)
         return
     try:
         stream = open(file, "rb")  # noqa: SIM115
     except OSError as error:
         raise InvalidInput(f"Could not read {os.fspath(file)}: {error.strerror}. Check the path.") from error
     with stream:
-        yield Source(stream, encoding, os.fsdecode(file).lower().endswith(".gz"))
+        yield Source(stream, encoding, stop, os.fsdecode(file).lower().endswith(".gz"))
