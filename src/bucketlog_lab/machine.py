@@ -23,6 +23,10 @@ def is_paused(pid: int) -> bool:
     return _stat_fields(pid)[:1] == ["T"]
 
 
+def is_busy(thread: int) -> bool:
+    return _stat_fields(thread)[:1] in (["R"], ["D"])
+
+
 def process_cpu_s(pid: int) -> float:
     """User and system time; 0 once it has gone."""
     return sum(map(int, _stat_fields(pid)[11:13])) / TICKS_A_SECOND

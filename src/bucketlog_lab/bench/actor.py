@@ -44,6 +44,7 @@ class Role(msgspec.Struct):
     settle_s: float
     clock: Clock
     writes_path: str  # where writes are noted for a process that may not live to report them
+    large_records: bool = False
 
 
 class Actor:
@@ -113,7 +114,7 @@ class Actor:
 
     def value(self) -> dict[str, Any]:
         """No two writes have the same value, so a record or a commit shows whose it is."""
-        return dataset.written_value(self.random, f"{self.index}-{next(self._serials)}")
+        return dataset.written_value(self.random, f"{self.index}-{next(self._serials)}", self._role.large_records)
 
     def three_records(self, first_rank: int | None = None) -> Changes:
         """With keys drawn Zipf."""

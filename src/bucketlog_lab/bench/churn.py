@@ -24,13 +24,14 @@ class Churn(msgspec.Struct):
 
     run: str
     changes: int
+    large_records: bool
     in_one_area: bool = False  # otherwise they lie evenly among all the seeded keys, and touch every part
 
     def key(self, number: int) -> str:
         return run_key(self.run, number) if self.in_one_area else f"{seeded_record(number)[0]}.{self.run}"
 
     def value(self, number: int) -> dict[str, Any]:
-        return written_value(random.Random(number), self.run)
+        return written_value(random.Random(number), self.run, self.large_records)
 
 
 class Contents(msgspec.Struct):

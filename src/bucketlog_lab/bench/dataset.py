@@ -1,5 +1,7 @@
 """The records of a benchmark. The seeded ones are a function of their number, so anyone can check a read of one."""
 
+import base64
+import hashlib
 import os
 import random
 from pathlib import Path
@@ -16,6 +18,7 @@ BUSY_AREA = "builds"  # runs write between this area's records, so a huge store 
 STATES = ("queued", "running", "passed", "failed", "skipped")
 ZIPF_KEYS = 1_000_000
 LINES_A_WRITE = 10_000
+LARGE_NOISE_BYTES = 51  # with which 40 million records make a snapshot of 3 GB
 
 
 class Checksum(Struct, array_like=True):
@@ -39,17 +42,23 @@ class Seed(Struct):
     commit: int
     everything: Checksum
     busy_area: Checksum
+    large_records: bool = False
 
     @property
     def records(self) -> int:
         return self.everything.count
 
+    def record(self, number: int) -> tuple[str, dict[str, Any]]:
+        return seeded_record(number, self.large_records)
 
-def seeded_record(number: int) -> tuple[str, dict[str, Any]]:
-    """About 75 bytes, of which about a fifth is noise."""
+
+def seeded_record(number: int, large: bool = False) -> tuple[str, dict[str, Any]]:
+    """About 75 bytes, which compress to 20. A large one compresses to 75."""
     name = xxh3_64_intdigest(number.to_bytes(8))
     noise = xxh3_64_intdigest(number.to_bytes(8), 1)
     value = {"state": STATES[noise % 5], "owner": f"u{(noise >> 8) % 600}", "ts": 1_760_000_000 + (noise >> 40)}
+    if large:
+        value["proof"] = _text_of(hashlib.shake_128(number.to_bytes(8)).digest(LARGE_NOISE_BYTES))
     return _key(AREAS[name % 16], name), value
 
 
@@ -58,8 +67,11 @@ def run_key(run: str, rank: int) -> str:
     return f"{_key(BUSY_AREA, xxh3_64_intdigest(rank.to_bytes(8), 2))}.{run}"
 
 
-def written_value(rng: random.Random, by: str) -> dict[str, Any]:
-    return {"state": rng.choice(STATES), "by": by, "ts": 1_760_000_000 + rng.getrandbits(24)}
+def written_value(rng: random.Random, by: str, large: bool = False) -> dict[str, Any]:
+    value = {"state": rng.choice(STATES), "by": by, "ts": 1_760_000_000 + rng.getrandbits(24)}
+    if large:
+        value["proof"] = _text_of(rng.randbytes(LARGE_NOISE_BYTES))
+    return value
 
 
 def zipf_rank(rng: random.Random) -> int:
@@ -67,17 +79,21 @@ def zipf_rank(rng: random.Random) -> int:
     return int(ZIPF_KEYS ** rng.random())
 
 
+def _text_of(noise: bytes) -> str:
+    return base64.b64encode(noise).decode()
+
+
 def _key(area: str, name: int) -> str:
     return f"{area}/p{(name >> 4) % 200:03d}/{name:016x}"
 
 
-async def append_records(_: Link, task: tuple[str, int, int]) -> tuple[Checksum, Checksum]:
+async def append_records(_: Link, task: tuple[str, int, int, bool]) -> tuple[Checksum, Checksum]:
     """Append a range of seeded records to a JSON Lines file that other members are appending to."""
-    path, start, stop = task
+    path, start, stop, large = task
     everything, busy_area, encoder = Checksum(), Checksum(), json.Encoder()
     with Path(path).open("ab", buffering=0) as file:
         for first in range(start, stop, LINES_A_WRITE):
-            records = [seeded_record(number) for number in range(first, min(stop, first + LINES_A_WRITE))]
+            records = [seeded_record(number, large) for number in range(first, min(stop, first + LINES_A_WRITE))]
             for key, value in records:
                 (busy_area if key.startswith(BUSY_AREA) else everything).add(key, value)
             os.write(file.fileno(), encoder.encode_lines([{"key": key, "value": value} for key, value in records]))

@@ -13,7 +13,7 @@ from typing import IO
 from msgspec import Struct
 
 from bucketlog_lab.fleet import FleetError
-from bucketlog_lab.machine import isolated
+from bucketlog_lab.machine import is_busy, isolated
 
 SAMPLE_S = 0.05
 
@@ -87,6 +87,15 @@ def family_of(pid: int) -> list[int]:
             for children in Path(f"/proc/{member}/task").glob("*/children"):
                 family += map(int, children.read_text().split())
     return family
+
+
+def has_other_work() -> bool:
+    """Whether another thread of this process, or a descendant, is running or is waiting for a core or the disk."""
+    threads: list[int] = []
+    for pid in family_of(os.getpid()):
+        with contextlib.suppress(OSError):
+            threads += map(int, os.listdir(f"/proc/{pid}/task"))
+    return any(is_busy(thread) for thread in threads if thread != threading.get_native_id())
 
 
 def _sample(pid: int, footprint: Footprint, ended: threading.Event) -> None:

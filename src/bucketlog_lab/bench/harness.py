@@ -17,7 +17,7 @@ from bucketlog_lab.bench import cpu
 from bucketlog_lab.bench.dataset import Checksum, Seed, append_records
 from bucketlog_lab.bench.layout import Layout, links_of
 from bucketlog_lab.bench.records import HostRecord, Mark
-from bucketlog_lab.fleet import Link, harness
+from bucketlog_lab.fleet import FleetError, Link, harness
 from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, Harness, client_of, count
 from bucketlog_lab.store.settings import PROFILES
 
@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -
     harness.add_arguments(parser, "s3://bucketlog/bench", many_hosts=many_hosts)
     group = parser.add_argument_group("the setting")
     group.add_argument("--records", type=count, default=100_000, help="to seed a new store with (%(default)s)")
+    group.add_argument("--large-records", action="store_true", help="of which 40 million make 3 GB, and not 0.8")
     group.add_argument(
         "--profile", choices=[*PROFILES, "none"], default="s3", help="none has no latency, limit or link"
     )
@@ -88,6 +89,9 @@ class BenchHarness(Harness):
             self.store.write(key, msgspec.json.encode(self._fill()))
         self.hosts.exchange()
         self.record.seed = msgspec.json.decode(self.store.read(key) or b"", type=Seed)
+        if self.record.seed.large_records != self.args.large_records:
+            how = "with" if self.record.seed.large_records else "without"
+            raise FleetError(f"This store was seeded {how} --large-records. Run {how} it, or give another --url.")
         return self.record.seed
 
     def mark(self, name: str, moment: float | None = None) -> None:
@@ -130,12 +134,12 @@ class BenchHarness(Harness):
         return 0
 
     def _fill(self) -> Seed:
-        records = self.args.records
+        records, large = self.args.records, self.args.large_records
         self.say(f"seeding {records:,} records")
-        seed = Seed(0, Checksum(), Checksum())
+        seed = Seed(0, Checksum(), Checksum(), large)
         with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
             path = f"{scratch}/records.jsonl"
-            tasks = [(path, first, min(records, first + RECORDS_A_TASK)) for first in range(0, records, RECORDS_A_TASK)]
+            tasks = [(path, n, min(records, n + RECORDS_A_TASK), large) for n in range(0, records, RECORDS_A_TASK)]
             launches = [(task, self.environ("harness")) for task in tasks]
             for everything, busy_area in self.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
                 seed.everything.merge(Checksum(*everything))

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import Any
 
-from bucketlog_lab.bench.dataset import Checksum, Seed, seeded_record
+from bucketlog_lab.bench.dataset import Checksum, Seed
 from bucketlog_lab.bench.records import Audit, Changes, Outcome, Read, Results, Trace, Write
 
 Entry = tuple[Any, int]  # value, version
@@ -148,7 +148,7 @@ def _check_member(model: Model, trace: Trace, seed: Seed) -> Iterator[str]:
 def _is_right(model: Model, read: Read, seed: Seed) -> bool:
     if read.seeded_number is None:
         return (read.value, read.version) == model.at(read.key, read.commit)
-    return bool(read.value == seeded_record(read.seeded_number)[1]) and 0 < read.version <= seed.commit
+    return bool(read.value == seed.record(read.seeded_number)[1]) and 0 < read.version <= seed.commit
 
 
 def _check_ending(model: Model, traces: list[Trace], seed: Seed, audit: Audit) -> Iterator[str]:

@@ -197,7 +197,8 @@ class Report:
     def text(self) -> str:
         lead, hosts = self.results.lead, len(self.results.hosts)
         setting = f"profile {lead.options['profile']}, seed {lead.options['seed']}"
-        setting = f"{lead.seed.records:,} records, {setting}" if lead.seed else setting
+        if lead.seed:
+            setting = f"{lead.seed.records:,} {'large ' * lead.seed.large_records}records, {setting}"
         if hosts > 1:
             error_ms = 1000 * max(host.clock_error_s for host in self.results.hosts)
             setting += f", {hosts} hosts with clocks within {error_ms:.1f} ms"

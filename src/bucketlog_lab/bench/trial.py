@@ -59,6 +59,7 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
                 scenario.settle_s,
                 harness.hosts.clock,
                 f"{notes}/{index}",
+                seed.large_records,
             )
             members[index] = harness.fleet.spawn(perform, role, harness.member_environ(index), [role.prepare, role.act])
         harness.fleet.hear(members.values(), SET_UP_TIMEOUT_S)

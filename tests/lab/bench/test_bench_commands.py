@@ -1,7 +1,6 @@
 """Each workload, small, through the command line. The figures are not judged: only the checks and the counts."""
 
 import inspect
-import json
 import os
 import re
 import shutil
@@ -12,13 +11,12 @@ import sysconfig
 from pathlib import Path
 
 import pytest
+from bench_runs import LAB, SMALL, figures, lab
 
 import bucketlog.aio
 from bucketlog_lab.bench.records import load_runs
 from bucketlog_lab.bench.workloads import WORKLOADS
 
-LAB = [sys.executable, "-m", "bucketlog_lab"]
-SMALL = ["--records", "500", "--profile", "none"]
 RUNS = {
     "everyday": "--checkouts 4 --runners 2 --seconds 2 --peak-s 0.3 --failing 0.05",
     "burst": "--checkouts 6 --commits 30",
@@ -62,16 +60,6 @@ async def get(self, key, quick=Database.get):
 
 Database.get = get
 """
-
-
-def lab(*arguments):
-    return subprocess.run([*LAB, *map(str, arguments)], capture_output=True, text=True)
-
-
-def figures(*arguments):
-    done = lab(*arguments, "--json")
-    assert done.returncode == 0, done.stdout + done.stderr
-    return json.loads(done.stdout)
 
 
 @pytest.mark.parametrize("workload", RUNS)

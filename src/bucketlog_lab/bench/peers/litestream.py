@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from bucketlog import aio
-from bucketlog_lab.bench.dataset import Seed, seeded_record
+from bucketlog_lab.bench.dataset import Seed
 from bucketlog_lab.bench.footprint import Footprint, run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.fleet import Link
@@ -38,7 +38,7 @@ def restore(harness: BenchHarness, seed: Seed) -> tuple[Footprint, bool]:
         used = _litestream(harness, Path(scratch), "restore", f"{scratch}/records.db")
         with closing(sqlite3.connect(f"{scratch}/records.db")) as db:
             is_right = db.execute("SELECT count(*) FROM records").fetchone() == (seed.records,)
-            for key, value in map(seeded_record, range(0, seed.records, max(1, seed.records // SAMPLED_RECORDS))):
+            for key, value in map(seed.record, range(0, seed.records, max(1, seed.records // SAMPLED_RECORDS))):
                 rows = db.execute("SELECT value FROM records WHERE key = ?", [key])
                 is_right &= [msgspec.json.decode(found) for (found,) in rows] == [value]
     return used, is_right

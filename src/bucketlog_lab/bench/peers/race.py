@@ -87,7 +87,10 @@ def _race(harness: BenchHarness, name: str, writers: int) -> Race:
     harness.set_profile(timed=True)
     # Each writer sits where bucketlog's did, and a peer's only process is in the cloud.
     groups = [list(range(writers))] if PEERS[name].one_process else [[writer] for writer in range(writers)]
-    members = [harness.fleet.spawn(_write, (name, url, group), harness.member_environ(group[0])) for group in groups]
+    members = [
+        harness.fleet.spawn(_write, (name, url, group, harness.args.large_records), harness.member_environ(group[0]))
+        for group in groups
+    ]
     harness.fleet.hear(members, FINISH_S)
     before = harness.store.stats()
     harness.fleet.tell(members, time.monotonic() + harness.args.seconds)
@@ -114,15 +117,16 @@ async def _count(_: Link, task: tuple[str, str]) -> int:
 
 
 async def _write(link: Link, task: Any) -> list[Attempt]:
-    name, url, writers = task
+    name, url, writers, large = task
     system, rng, attempts = await _open(name, url), random.Random(), []
     deadline = await link.ask()
 
     async def write_until_the_deadline(writer: int) -> None:
         while (called := time.monotonic()) < deadline:
             keys = [dataset.run_key("peer", rng.getrandbits(62)) for _ in range(3)]
+            records = {key: msgspec.json.encode(dataset.written_value(rng, str(writer), large)) for key in keys}
             try:
-                await system.commit({key: msgspec.json.encode(dataset.written_value(rng, str(writer))) for key in keys})
+                await system.commit(records)
                 saved = True
             except Exception:  # each peer has its own errors, and a failed commit is one of its figures
                 saved = False

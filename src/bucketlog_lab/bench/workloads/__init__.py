@@ -37,6 +37,7 @@ WORKLOADS = {
     "rewind": "what a follower downloads after a rewind of a few commits",
     "scattered-import": "what a follower downloads after an import that touches every part",
     "behind": "checkouts that are an hour, a day and 14 days behind catch up",
+    "aging": "a store and a machine of 20 checkouts go through 30 days of writes, snapshots and collections",
     "idle-follower": "the memory and CPU of one `bucketlog follow`",
     "idle-runners": "the CPU of 20 idle `bucketlog work` commands on a machine, beside that of one",
 }

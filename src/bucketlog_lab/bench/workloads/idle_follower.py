@@ -49,7 +49,7 @@ def measure(harness: BenchHarness) -> None:
             for phase, (begins_s, poll_s) in _phases(harness.args.only_awake).items():
                 time.sleep(max(0.0, started + begins_s - time.monotonic()))
                 began, cpu_s, traffic = time.monotonic(), process_cpu_s(follower.pid), harness.store.stats("follower")
-                task = (str(harness.checkout(0)), harness.run, written.count, harness.args.seconds)
+                task = (str(harness.checkout(0)), harness.run, written.count, harness.args.seconds, seed.large_records)
                 written.merge(Checksum(*harness.call(commit_steadily, task)))
                 elapsed_s, memory = time.monotonic() - began, f"/proc/{follower.pid}/smaps_rollup"
                 harness.record.notes[phase] = {
@@ -64,13 +64,13 @@ def measure(harness: BenchHarness) -> None:
     churn.check_contents(harness, harness.checkout(1), seed, written)
 
 
-async def commit_steadily(_: Link, task: tuple[str, str, int, int]) -> Checksum:
-    checkout, run, first_rank, seconds = task
+async def commit_steadily(_: Link, task: tuple[str, str, int, int, bool]) -> Checksum:
+    checkout, run, first_rank, seconds, large = task
     rng, written, began = random.Random(run), Checksum(), time.monotonic()
     async with aio.open(checkout) as db:
         for number in range(seconds * COMMITS_PER_S):
             await asyncio.sleep(began + number / COMMITS_PER_S - time.monotonic())
-            records = {run_key(run, first_rank + 3 * number + n): written_value(rng, run) for n in range(3)}
+            records = {run_key(run, first_rank + 3 * number + n): written_value(rng, run, large) for n in range(3)}
             await db.commit(put=records)
             for key, value in records.items():
                 written.add(key, value)

@@ -43,7 +43,8 @@ def measure(harness: BenchHarness) -> None:
 
         time.sleep(args.settle_s)
         began, before = time.monotonic(), {name: (spent_s(name), harness.store.stats(name)) for name in machines}
-        written = Checksum(*harness.call(commit_steadily, (str(harness.checkout(0)), harness.run, 0, args.seconds)))
+        task = str(harness.checkout(0)), harness.run, 0, args.seconds, seed.large_records
+        written = Checksum(*harness.call(commit_steadily, task))
         elapsed_s = time.monotonic() - began
         for name, (cpu_s, traffic) in before.items():
             requests = (harness.store.stats(name) - traffic).requests()

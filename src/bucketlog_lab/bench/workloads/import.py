@@ -24,12 +24,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def measure(harness: BenchHarness) -> None:
     require_one_host(harness)
     url, notes, records = f"{harness.url}-import-{harness.run}", harness.record.notes, harness.args.records
-    environ, seed = harness.environ("importer") | {"BUCKETLOG_CACHE": "off"}, Seed(0, Checksum(), Checksum())
+    environ, large = harness.environ("importer") | {"BUCKETLOG_CACHE": "off"}, harness.args.large_records
+    seed = Seed(0, Checksum(), Checksum(), large)
     with tempfile.TemporaryDirectory(dir=harness.folder) as scratch:
         lines, importer, joiner = (Path(scratch, name) for name in ("lines.jsonl", "importer", "joiner"))
 
         def make_lines(numbers: range) -> None:
-            tasks = [(str(lines), n, min(numbers.stop, n + RECORDS_A_TASK)) for n in numbers[::RECORDS_A_TASK]]
+            tasks = [(str(lines), n, min(numbers.stop, n + RECORDS_A_TASK), large) for n in numbers[::RECORDS_A_TASK]]
             launches = [(task, environ) for task in tasks]
             for everything, _ in harness.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
                 seed.everything.merge(Checksum(*everything))

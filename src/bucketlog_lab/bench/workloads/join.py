@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from bucketlog_lab.bench.churn import add_checks, check_contents, note_problem, require_one_host
-from bucketlog_lab.bench.dataset import Seed, seeded_record
+from bucketlog_lab.bench.dataset import Seed
 from bucketlog_lab.bench.footprint import Footprint, disk_bytes, run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.peers import litestream
@@ -58,7 +58,7 @@ def _join(harness: BenchHarness, seed: Seed, machine: Path, kind: str) -> Join:
     checkout, cache = machine / kind, "off" if kind == "uncached" else str(machine / "cache")
     checkout.mkdir()
     environ = harness.environ("joiner") | {"BUCKETLOG_CACHE": cache}
-    key, value = seeded_record(harness.options["seed"] % seed.records)
+    key, value = seed.record(harness.options["seed"] % seed.records)
     traffic_before, disk_before = harness.store.stats("joiner"), disk_bytes(machine)
     used = run_measured([harness.command, "-C", checkout, "join", harness.url], environ)
     read = run_measured([harness.command, "-C", checkout, "get", key, "--json"], environ)

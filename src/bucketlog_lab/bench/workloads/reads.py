@@ -15,7 +15,7 @@ import bucketlog
 from bucketlog import aio
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.churn import Churn
-from bucketlog_lab.bench.dataset import BUSY_AREA, Checksum, Seed, seeded_record
+from bucketlog_lab.bench.dataset import BUSY_AREA, Checksum, Seed
 from bucketlog_lab.bench.footprint import Footprint, disk_bytes, run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
@@ -40,7 +40,7 @@ class Plan(msgspec.Struct):
         for kind in rng.choices(["seeded", "changed", "absent"], [8, 1, 1], k=self.gets):
             number = rng.randrange(self.churn.changes if kind == "changed" else self.seed.records)
             key, value = (
-                (self.churn.key(number), self.churn.value(number)) if kind == "changed" else seeded_record(number)
+                (self.churn.key(number), self.churn.value(number)) if kind == "changed" else self.seed.record(number)
             )
             asked.append((f"{key}.absent", None) if kind == "absent" else (key, value))
         return asked
@@ -54,7 +54,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def measure(harness: BenchHarness) -> None:
     churn.require_one_host(harness)
     seed, notes, reader = harness.seed(), harness.record.notes, harness.checkout(1)
-    changes = Churn(harness.run, harness.args.changes)
+    changes = Churn(harness.run, harness.args.changes, seed.large_records)
     harness.join(range(2))
     written = churn.write_changes(harness, harness.checkout(0), changes)
     harness.set_profile(timed=True)

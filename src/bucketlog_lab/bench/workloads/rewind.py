@@ -35,7 +35,8 @@ def measure(harness: BenchHarness) -> None:
     harness.record.layout = Layout({CLOUD: 2}, shares_machines=False)
     harness.join([REWINDER, FOLLOWER])
     notes["snapshot_bytes"] = msgspec.json.decode(run(REWINDER, "snapshot").output)["size"]
-    written = churn.write_changes(harness, harness.checkout(REWINDER), Churn(harness.run, harness.args.changes))
+    changes = Churn(harness.run, harness.args.changes, seed.large_records)
+    written = churn.write_changes(harness, harness.checkout(REWINDER), changes)
     before = harness.join([REWINDER])
     for rank in range(harness.args.commits):
         run(REWINDER, "put", run_key(harness.run, rank), rank)

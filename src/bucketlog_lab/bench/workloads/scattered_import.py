@@ -32,7 +32,7 @@ def measure(harness: BenchHarness) -> None:
     harness.record.layout = Layout({CLOUD: 2}, shares_machines=False)
     harness.join([IMPORTER, FOLLOWER])
     notes["snapshot_bytes"] = msgspec.json.decode(run(IMPORTER, "snapshot"))["size"]
-    changes, written = Churn(harness.run, harness.args.changes), Checksum()
+    changes, written = Churn(harness.run, harness.args.changes, seed.large_records), Checksum()
     with tempfile.NamedTemporaryFile(dir=harness.folder) as lines:
         for number in range(changes.changes):
             key, value = changes.key(number), changes.value(number)

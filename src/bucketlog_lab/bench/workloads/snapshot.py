@@ -35,11 +35,12 @@ def measure(harness: BenchHarness) -> None:
     churn.require_one_host(harness)
     args, seed, notes, writers = harness.args, harness.seed(), harness.record.notes, range(1, harness.args.writers + 1)
     harness.join(range(args.writers + 1))
-    written = churn.write_changes(harness, harness.checkout(0), Churn(harness.run, args.changes, args.one_area))
+    changes = Churn(harness.run, args.changes, seed.large_records, args.one_area)
+    written = churn.write_changes(harness, harness.checkout(0), changes)
     members = [
         harness.fleet.spawn(
             _write,
-            (str(harness.checkout(n)), harness.run, args.changes + n, args.writers, args.gap_s),
+            (str(harness.checkout(n)), harness.run, args.changes + n, args.writers, args.gap_s, seed.large_records),
             harness.environ(client_of(n)),
         )
         for n in writers
@@ -69,8 +70,10 @@ def measure(harness: BenchHarness) -> None:
         churn.check_contents(harness, Path(fresh), seed, written)
 
 
-async def _write(link: Link, task: tuple[str, str, int, int, float]) -> tuple[Checksum, list[tuple[float, float]]]:
-    checkout, run, first_rank, writers, gap_s = task
+async def _write(
+    link: Link, task: tuple[str, str, int, int, float, bool]
+) -> tuple[Checksum, list[tuple[float, float]]]:
+    checkout, run, first_rank, writers, gap_s, large = task
     rng, ranks, written, spans = random.Random(first_rank), itertools.count(first_rank, writers), Checksum(), []
     # They do not follow, or their own upkeep would take the snapshot early.
     async with aio.open(checkout, follow=False) as db:
@@ -78,7 +81,7 @@ async def _write(link: Link, task: tuple[str, str, int, int, float]) -> tuple[Ch
         await link.ask()
         stopping = asyncio.create_task(link.ask())
         while not (await asyncio.wait([stopping], timeout=rng.uniform(0, 2 * gap_s)))[0]:
-            records: dict[str, Any] = {run_key(run, next(ranks)): written_value(rng, run) for _ in range(3)}
+            records: dict[str, Any] = {run_key(run, next(ranks)): written_value(rng, run, large) for _ in range(3)}
             called = time.monotonic()
             await db.commit(put=records)
             spans.append((called, time.monotonic()))

@@ -1,0 +1,32 @@
+"""Runs the lab's command, on the product or on a copy with a planted fault."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import bucketlog
+
+LAB = [sys.executable, "-m", "bucketlog_lab"]
+SMALL = ["--records", "500", "--profile", "none"]
+
+
+def lab(*arguments):
+    return subprocess.run([*LAB, *map(str, arguments)], capture_output=True, text=True)
+
+
+def figures(*arguments):
+    done = lab(*arguments, "--json")
+    assert done.returncode == 0, done.stdout + done.stderr
+    return json.loads(done.stdout)
+
+
+def problems_with(plant, tmp_path, *arguments):
+    """What a run finds wrong with a product that has this code at the end of its `Database`'s module."""
+    package = shutil.copytree(Path(bucketlog.__file__).parent, tmp_path / "bucketlog")
+    with (package / "api" / "database.py").open("a") as source:
+        source.write(plant)
+    done = lab(*arguments, f"--product={package}", "--json")
+    assert done.returncode == 1 and done.stdout, done.stdout + done.stderr
+    return json.loads(done.stdout)["problems"]
