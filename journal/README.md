@@ -179,6 +179,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-30](bug-wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
 | [wrong-31](bug-wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
 | [wrong-32](bug-wrong-32-dropped-history-shown-as-empty.md) | `log` takes dropped history for an empty one | fixed |
+| [wrong-33](bug-wrong-33-doctor-ok-without-evidence.md) | `doctor` says `ok` for what it has not established | fixed |
+| [wrong-34](bug-wrong-34-doctor-misses-object-lock.md) | under the writers' policy, `doctor` misses Object Lock | fixed |
 | [wrong-35](bug-wrong-35-job-shows-no-queue.md) | a job that its definition puts in a queue is shown with none | fixed |
 | [wrong-36](bug-wrong-36-export-to-a-csv-name.md) | `export -o f.csv` writes JSON Lines | fixed |
 | [job-01](bug-job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
@@ -295,8 +297,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](bug-other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](bug-other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](bug-other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
+| [other-29](bug-other-29-throttled-token-service.md) | a throttled token service is taken for a denial | fixed |
+| [other-30](bug-other-30-login-asked-for-too-often.md) | after a login ends, a `credential_process` runs eight times a minute | fixed |
+| [other-31](bug-other-31-empty-first-page.md) | a look-up stops at an empty page | fixed |
 | [other-34](bug-other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
 | [other-35](bug-other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
+| [other-37](bug-other-37-macs.md) | four faults on Macs | fixed |
 | [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
 | [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
 | [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
