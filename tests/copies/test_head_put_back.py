@@ -7,7 +7,7 @@ from copies.places import HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import idle
 from upkeep_helpers import records
 
-from bucketlog import Conflict, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -145,3 +145,12 @@ async def test_a_move_does_not_take_a_rival_round_for_the_log(world):
         await b.run(b.db.move(NEW))
     await recover_to(await world.start("a", follow=False), NEW, discard=True)
     assert set(await records((await start_at(world, "c", NEW)).db)) == {"first", "saved", "saved too"}
+
+
+@virtual
+async def test_a_head_that_ends_in_a_rival_round_is_not_called_healthy(world):
+    b = await swapped_by_a_killed_writer(world)
+    with pytest.raises(Diverged):  # nothing shows that the rival was never reported
+        await recover_to(b, None)
+    await recover_to(b, None, discard=True)
+    assert set(await records((await start_at(world, "c", HOME)).db)) == {"first", "saved", "saved too"}

@@ -1,20 +1,21 @@
 """`head` is lost while its last round's spare is on the way, and that lands during or after a recovery."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
-from copies.places import HOME, NEW, open_places, recover_to, start_at
+from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
 from copies.test_erasure_after_recovery import holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET
-from upkeep_helpers import records
+from upkeep_helpers import ON_REQUEST, fill, records
 
-from bucketlog import Conflict, NotLive, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Error, NotLive, OutcomeUnknown, Unavailable, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-async def lose_head_during_a_write(world, fault="hold"):
+async def lose_head_during_a_write(world, fault="hold", after_s=3):
     """Gives the checkouts, the write and the fault that holds its spare."""
     a, b = await idle(world, "a", "b")
     await a.db.put("first", 1)
@@ -23,7 +24,7 @@ async def lose_head_during_a_write(world, fault="hold"):
     spare = world.bucket.inject(fault, "PUT", "lineages/", client="a", when=lambda key: "/segments/" in key)
     writing = a.spawn(a.db.put("late", SECRET))
     await spare.reached()
-    await asyncio.sleep(3)
+    await asyncio.sleep(after_s)
     world.bucket.delete("head")
     return a, b, writing, spare
 
@@ -43,7 +44,8 @@ async def test_a_recovery_does_not_go_on_without_a_write_that_was_saved_after_it
         with pytest.raises(Conflict, match="again"):
             await recovering
         await recover_to(b, to)
-        await writing
+        with suppress(OutcomeUnknown):  # its writer found no `head` when it looked again
+            await writing
         assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first", "late"}
 
 
@@ -80,7 +82,7 @@ async def rot_the_last_spare(world):
 
 @pytest.mark.parametrize("to", [None, NEW])
 @virtual
-async def test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_stored(to):
+async def test_a_recovery_can_be_told_to_do_without_a_spare_that_cannot_be_read(to):
     with World() as world:
         behind, _ = await rot_the_last_spare(world)
         world.bucket.delete("head")
@@ -91,16 +93,68 @@ async def test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_s
 
 
 @virtual
-async def test_a_recovery_that_does_without_its_end_mark_still_looks_for_a_late_write():
+async def test_a_spare_that_the_server_cannot_read_or_list_stops_writes_since_it_may_be_a_rival():
+    with World() as world:
+        other, _ = await rot_the_last_spare(world)
+        before = world.bucket.read("head")
+        with pytest.raises(Unavailable):
+            await other.db.put("next", 3)
+        assert world.bucket.read("head") == before
+
+
+@pytest.mark.parametrize("lands_s", [0.1, 0.5, 1, 1.5, 1.9, 2.1, 2.6, 3, 3.5, 4, 5, 6, 8, 12, 20])
+@pytest.mark.parametrize("is_throttled", [False, True])
+@pytest.mark.parametrize("to", [None, NEW])
+@virtual
+async def test_a_write_that_is_called_saved_is_recovered_whenever_its_spare_lands(to, is_throttled, lands_s):
+    with World() as world:
+        world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
+        _, b, writing, spare = await lose_head_during_a_write(world, after_s=0)
+        if is_throttled:
+            world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
+        asyncio.get_running_loop().call_later(lands_s, world.bucket.heal, spare)
+        for _ in range(2):
+            with suppress(Conflict):
+                await recover_to(b, to, discard=is_throttled, timeout=2 if is_throttled else 30)
+        [ending] = await asyncio.gather(writing, return_exceptions=True)
+        kept = await records((await start_at(world, "c", to or HOME)).db)
+        assert "late" in kept or isinstance(ending, OutcomeUnknown)
+        assert lands_s > 1.5 or not isinstance(ending, Error)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "writes", "move"])
+@virtual
+async def test_a_write_whose_spare_is_late_is_saved_if_the_log_goes_on_from_it(meanwhile):
+    with World() as world:
+        world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
+        a, b = await idle(world, "a", "b")
+        spare = world.bucket.inject("hold", "PUT", "lineages/", client="a")
+        writing = a.spawn(a.db.put("late", 1))
+        await spare.reached()
+        if meanwhile != "nothing":
+            await b.run(b.db.move(NEW) if meanwhile == "move" else b.db.put("next", 1))
+        await asyncio.sleep(3)
+        world.bucket.heal()
+        assert (await writing).commit == 1
+
+
+@virtual
+async def test_a_late_spare_is_not_saved_by_a_head_that_only_has_a_higher_round():
     with World() as world:
         world.bucket.is_like_minio = True
-        _, b, _, spare = await lose_head_during_a_write(world)
-        mark = world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
-        recovering = asyncio.ensure_future(recover_to(b, None, discard=True))
-        await mark.reached()
-        world.bucket.heal(spare)
-        with pytest.raises(Conflict, match="again"):
-            await recovering
+        a, b = await idle(world, "a", "b")
+        before = dict(world.bucket.objects)
+        spare = world.bucket.inject("hold_reply", "PUT", "lineages/", client="a", count=1)
+        writing = a.spawn(a.db.put("late", 1))
+        await spare.reached()
+        a.machine.freeze()
+        world.bucket.objects = before
+        await b.run(fill(b.db, 3))
+        await asyncio.sleep(3)
+        spare.release()
+        a.machine.thaw()
+        with pytest.raises(OutcomeUnknown):
+            await writing
 
 
 @pytest.mark.parametrize("is_left_out", [True, False])
@@ -182,37 +236,82 @@ async def test_a_second_try_shuts_a_late_write_out_of_the_place_that_the_first_c
         world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world)
         marks = world.bucket.inject("slow_down", "PUT", "lineages/", client="b", when=lambda key: "/segments/" in key)
-        with pytest.raises(Unavailable):
+        opening = world.bucket.inject("internal", "PUT", "head", when=lambda _: world.bucket.read("head") is not None)
+        with pytest.raises(OutcomeUnknown):
             await recover_to(b, NEW, timeout=2)
-        world.bucket.heal(marks)
+        world.bucket.heal(marks, opening)
         await recover_to(b, NEW)
         world.bucket.heal(spare)
         with pytest.raises(OutcomeUnknown):
             await writing
 
 
-async def put_back_after_an_interrupted_recovery(world):
-    world.bucket.is_like_minio = True
-    [a] = await idle(world, "a")
-    await a.db.put("first", 1)
-    head = world.bucket.read("head")
-    world.bucket.delete("head")
-    world.bucket.inject("internal", "PUT", "head")
-    with pytest.raises(OutcomeUnknown):
-        await recover_to(a, None, timeout=3)
-    world.bucket.heal()
-    world.bucket.write("head", head)
-    return a
+@virtual
+async def test_the_newest_head_takes_writes_if_it_is_put_back_after_an_interrupted_recovery():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        [a] = await idle(world, "a")
+        await a.db.put("first", 1)
+        head = world.bucket.read("head")
+        world.bucket.delete("head")
+        world.bucket.inject("internal", "PUT", "head")
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(a, None, timeout=3)
+        world.bucket.heal()
+        world.bucket.write("head", head)
+        assert (await a.db.put("later", 1)).commit == 2
 
 
 @virtual
 async def test_a_store_that_its_next_write_would_stop_is_not_called_healthy():
     with World() as world:
-        a = await put_back_after_an_interrupted_recovery(world)
+        world.bucket.is_like_minio = True
+        a, b = await idle(world, "a", "b")
+        await a.db.put("first", 1)
+        await b.db.sync()
+        head = world.bucket.read("head")
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        world.bucket.write("head", head)
         with pytest.raises(NotLive, match="Try any write"):
             await recover_to(a, None)
         with pytest.raises(OutcomeUnknown):
             await a.db.put("failed", 1)
-        await recover_to(a, None)
-        await a.db.put("later", 1)
-        assert set(await records(a.db)) >= {"first", "later"}
+        await recover_to(b, None)
+        await b.db.put("later", 1)
+        assert set(await records(b.db)) == {"first", "later"}
+
+
+@virtual
+async def test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_end_mark():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        _, b, writing, spare = await lose_head_during_a_write(world)
+        world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
+        await recover_to(b, None, discard=True, timeout=2)
+        world.bucket.heal(spare)
+        with pytest.raises(OutcomeUnknown):
+            await writing
+
+
+@virtual
+async def test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens():
+    async def kill_at(swap, node, work):
+        node.spawn(work)
+        await swap.reached()
+        node.crash()
+        new.heal(swap)
+
+    with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_like_minio = (new := world.bucket.place(NEW, FAR)).is_like_minio = True
+        a = await world.start("a", follow=False)
+        await a.db.put("first", 1)
+        opening = new.inject("hang", "PUT", "head", when=lambda _: HOME not in open_places(world))
+        await kill_at(opening, a, a.db.move(NEW, endpoint=FAR))
+        b = await start_at(world, "b", NEW, FAR, follow=False)
+        forcing = aio.recover(b.machine.path, to=NEW, force=True, environment=b.env, bucket=b.bucket)
+        await kill_at(new.inject("hang", "PUT", "head"), b, forcing)
+        await (await world.start("a", follow=False)).db.move(NEW, endpoint=FAR)
+        db = (await start_at(world, "c", NEW, FAR)).db
+        await db.put("later", 1)
+        assert set(await records(db)) == {"first", "later"}

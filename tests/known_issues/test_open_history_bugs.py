@@ -2,39 +2,12 @@
 
 from contextlib import suppress
 
-from copies.places import FAR, HOME, recover_to, start_at
-from copies.test_late_spares import lose_head_during_a_write
+from copies.places import FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import joined_records, recover
 
-from bucketlog import Conflict, Diverged, Error, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Diverged, Error
 from bucketlog_lab.simulation import virtual
-
-
-@open_bug("loss-50")
-@virtual
-async def test_a_write_outlives_head_and_a_writer_that_is_killed_at_once(world):
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    world.bucket.inject("hang", "PUT", "lineages/", client="a")
-    await a.run(a.db.put("k", 1))
-    a.crash()
-    world.bucket.delete("head")
-    await recover(b)
-    expect(await joined_records(world), "recover lacks the saved put")
-
-
-@open_bug("coda-01")
-@virtual
-async def test_a_write_is_not_called_saved_after_a_recovery_that_did_without_its_end_mark(world):
-    world.bucket.is_like_minio = True
-    _, b, writing, spare = await lose_head_during_a_write(world)
-    world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
-    await recover_to(b, None, discard=True, timeout=2)
-    world.bucket.heal(spare)
-    with suppress(OutcomeUnknown, Unavailable):
-        await writing
-        expect("late" in await joined_records(world), "the store lacks a write that was called saved")
 
 
 @open_bug("loss-60")

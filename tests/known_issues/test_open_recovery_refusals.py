@@ -3,13 +3,11 @@
 import asyncio
 
 import pytest
-from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_head_put_back import swapped_by_a_killed_writer
-from copies.test_late_spares import put_back_after_an_interrupted_recovery, rot_the_last_spare
+from copies.places import recover_to
 from open_bugs import expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
-from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable, aio
+from bucketlog import Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -88,54 +86,3 @@ async def test_checkouts_that_followed_a_recovery_follow_a_second_with_no_write_
         await recover_to(b, None)
         with expect_no(Diverged):
             await a.db.sync()
-
-
-@open_bug("again-22")
-@virtual
-async def test_the_newest_head_takes_writes_if_it_is_put_back_after_an_interrupted_recovery():
-    with World() as world:
-        a = await put_back_after_an_interrupted_recovery(world)
-        with expect_no(OutcomeUnknown):
-            await a.db.put("later", 1)
-
-
-@open_bug("again-26")
-@virtual
-async def test_a_head_that_ends_in_a_rival_round_is_not_called_healthy():
-    with World() as world:
-        world.bucket.is_like_minio = True
-        b = await swapped_by_a_killed_writer(world)
-        with expect_no(Conflict, "healthy"):
-            await recover_to(b, None, dry_run=True)
-
-
-@open_bug("closer-02")
-@virtual
-async def test_a_spare_that_the_server_cannot_read_or_list_stops_no_write():
-    with World() as world:
-        other, _ = await rot_the_last_spare(world)
-        with expect_no(Unavailable):
-            await other.db.put("next", 3)
-
-
-@open_bug("closer-04")
-@virtual
-async def test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens():
-    async def kill_at(swap, node, work):
-        node.spawn(work)
-        await swap.reached()
-        node.crash()
-        new.heal(swap)
-
-    with World(tuning=ON_REQUEST) as world:
-        world.bucket.is_like_minio = (new := world.bucket.place(NEW, FAR)).is_like_minio = True
-        a = await world.start("a", follow=False)
-        await a.db.put("first", 1)
-        opening = new.inject("hang", "PUT", "head", when=lambda _: HOME not in open_places(world))
-        await kill_at(opening, a, a.db.move(NEW, endpoint=FAR))
-        b = await start_at(world, "b", NEW, FAR, follow=False)
-        forcing = aio.recover(b.machine.path, to=NEW, force=True, environment=b.env, bucket=b.bucket)
-        await kill_at(new.inject("hang", "PUT", "head"), b, forcing)
-        await (await world.start("a", follow=False)).db.move(NEW, endpoint=FAR)
-        with expect_no((Unavailable, OutcomeUnknown)):
-            await (await start_at(world, "c", NEW, FAR)).db.put("later", 1)

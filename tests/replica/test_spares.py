@@ -1,10 +1,12 @@
 """Saved writes outlive `head`, even on a server that accepts two swaps of one version."""
 
 import asyncio
+import itertools
 import subprocess
 import sys
 from contextlib import suppress
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
@@ -140,6 +142,34 @@ async def test_a_stale_swap_is_not_reported_once_the_whole_store_is_deleted(worl
 
 
 @virtual
+async def test_no_posted_write_is_reported_once_the_whole_store_is_deleted(world):
+    async def write(node):
+        for n in itertools.count():
+            is_after = bool(wiped)
+            with suppress(Error):
+                await node.db.put(key := f"{node.name}/{n}", n)
+                (saved_after if is_after else saved).append(key)
+
+    nodes, wiped, saved, saved_after = [await world.start(name, timeout=5) for name in "abcd"], [], [], []
+    await nodes[0].run(fill(nodes[0].db, 2))
+    await nodes[0].run(nodes[0].db.snapshot())
+    writers = [node.spawn(write(node)) for node in nodes]
+    await asyncio.sleep(2)
+    assert head_of(world).combining.combiner
+    swapping = world.bucket.inject("hold", "PUT", "head", count=1)
+    await swapping.reached()
+    world.bucket.objects.clear()
+    wiped.append(True)
+    swapping.release()
+    await asyncio.sleep(15)
+    for writer in writers:
+        writer.cancel()
+    assert saved_after == []
+    await recover(nodes[0])
+    assert set(await joined_records(world)) >= set(saved)
+
+
+@virtual
 async def test_a_store_that_has_lost_only_its_anchor_takes_writes(world):
     [a] = await start(world, "a")
     await a.run(a.db.put("k", 1))
@@ -231,6 +261,23 @@ async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, is_like
     assert len(await joined_records(world)) == 11
 
 
+@pytest.mark.parametrize("collector", ["sees another server", "stores no spare"])
+@virtual
+async def test_any_collector_leaves_a_spare_of_each_unsealed_round(world, collector):
+    world.bucket.is_like_minio = False
+    a, b, c = await start(world, "abc")
+    await a.run(fill(a.db, 10))
+    await asyncio.sleep(7200)
+    if collector == "sees another server":
+        b.bucket.server = "envoy"
+    else:
+        b.db._checkout._replica.spares.put = AsyncMock()
+    assert (await b.run(b.db.gc())).objects
+    world.bucket.delete("head")
+    await recover(c)
+    assert len(await joined_records(world)) == 10
+
+
 @either_server
 @virtual
 async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world, is_like_minio):
@@ -259,8 +306,7 @@ async def test_a_round_that_an_older_release_reported_is_not_lost_unasked_with_i
     earlier = world.bucket.read("head")
     await a.run(fill(a.db, 3))
     world.bucket.write("head", earlier)
-    b.bucket.may_swap_twice = False  # so it asks no spare, as 0.2.0 does not
-    world.bucket.inject("hang", "PUT", "lineages/", client="b")
+    b.db._checkout._log.confirmer._confirm = AsyncMock()  # so it asks no spare, as 0.2.0 does not
     await b.run(b.db.put("saved", 1))
     with pytest.raises(Unavailable, match="two writes"):
         await c.run(c.db.put("k", 1))

@@ -78,6 +78,11 @@ class Page(Struct, frozen=True):
     next_token: str | None
 
 
+class Version(Struct, frozen=True):
+    id: str
+    etag: str
+
+
 class Deleted(Struct, frozen=True):
     """Every key was deleted, or was not there."""
 
@@ -100,7 +105,7 @@ class Bucket(Protocol):
 
     url: str
     traffic: Traffic
-    may_swap_twice: bool  # unless its replies show a server that is known never to accept two swaps of one version
+    server: str  # the `Server` header of its last answer, which only picks the default for a new place
 
     def address(self) -> str:
         """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""
@@ -116,6 +121,11 @@ class Bucket(Protocol):
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
     ) -> Fetched | NotModified | Unknown:
         """Read the object, or up to `length` bytes of it from `start`."""
+
+    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
+        """One page of those that were replaced or deleted, newest first. Empty if the bucket keeps none."""
+
+    async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown: ...
 
     async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
         """Whether the server gives a checksum of the object, besides its ETag, that is these bytes'."""

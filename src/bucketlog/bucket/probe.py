@@ -23,6 +23,17 @@ T = TypeVar("T")
 RACERS = 8
 RACES = 3  # of each kind
 _CLEANUP_TIMEOUT_S = 3.0
+_EXACT_SERVERS = "AmazonS3", "bucketlog-lab"  # they never accept two swaps of one version
+
+
+def waits_by_default(bucket: Bucket) -> bool:
+    """Whether a store that is put there waits for its spares. Ask only then, since a proxy may rename a server."""
+    return bucket.server not in _EXACT_SERVERS
+
+
+def waits_after_moving(old: Bucket, new: Bucket, waited: bool) -> bool:
+    """A store that stays on its server never stops waiting unasked."""
+    return waits_by_default(new) or (waited and old.endpoint == new.endpoint)
 
 
 async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> str:

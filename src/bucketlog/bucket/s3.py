@@ -7,7 +7,7 @@ import os
 import re
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, TypeVar, cast
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ from bucketlog.bucket.interface import (
     Stored,
     Traffic,
     Unknown,
+    Version,
 )
 from bucketlog.bucket.replication import REPLICATED, ReplicationGuard
 from bucketlog.bucket.settings import (
@@ -57,7 +58,6 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
-_EXACT_SERVERS = b"AmazonS3", b"bucketlog-lab"  # they refuse `If-Match` for a missing key
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -81,7 +81,7 @@ class S3Bucket:
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
         self.traffic = Traffic()
-        self.may_swap_twice = True
+        self.server = ""
         self.traits = TraitSource(self)
 
     @property
@@ -148,6 +148,22 @@ class S3Bucket:
             look = await self._look_for_mark(key, unless_etag or "", timeout_s)
             return answer if look is None else look
         return answer
+
+    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
+        from bucketlog.bucket.versions import read_old_versions
+
+        query = {"encoding-type": "url", "prefix": self.location.prefix + key, "versions": ""}
+        read = partial(read_old_versions, whole_key=query["prefix"])
+        if not isinstance(found := await self._request("GET", None, query, {}, b"", timeout_s, read), Unknown):
+            return found
+        if found.hint is Hint.DENIED:  # which says nothing, but a bucket that was never versioned has no status
+            setting = await self.configuration("versioning", "VersioningConfiguration", timeout_s=timeout_s)
+            return found if isinstance(setting, Unknown) or setting.findtext("Status") else []
+        return [] if found.code == "NotImplemented" else found
+
+    async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown:
+        read = partial(replies.read_get, unless_etag=None, start=0, length=None)
+        return cast(Fetched | Unknown, await self._request("GET", key, {"versionId": id}, {}, b"", timeout_s, read))
 
     async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
         asking = {"x-amz-checksum-mode": "ENABLED"}  # a reply to a range has none
@@ -271,7 +287,7 @@ class S3Bucket:
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
             self._resolver.accepted()
         if not isinstance(answer, Unknown):
-            self.may_swap_twice = reply.headers.get(b"server") not in _EXACT_SERVERS
+            self.server = reply.headers.get(b"server", b"").decode("latin-1")
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer

@@ -9,8 +9,14 @@ from bucketlog.local.folder import kept_copies as kept_copies
 from bucketlog.replica.budget import Polling as Polling
 from bucketlog.replica.budget import share_of_polls as share_of_polls
 from bucketlog.replica.bulletin import Interest as Interest
+from bucketlog.replica.confirmation import PROMPT_SPARE_S as PROMPT_SPARE_S
+from bucketlog.replica.confirmation import is_emptied as is_emptied
+from bucketlog.replica.confirmation import mark_end as mark_end
+from bucketlog.replica.confirmation import rival_of_last as rival_of_last
+from bucketlog.replica.confirmation import spares_of_unsealed as spares_of_unsealed
 from bucketlog.replica.departures import note_departure as note_departure
 from bucketlog.replica.departures import places_before as places_before
+from bucketlog.replica.late_uploads import copy_unsealed as copy_unsealed
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.replica.residence import anchored_at as anchored_at
 from bucketlog.replica.residence import cloned_from as cloned_from
@@ -29,8 +35,6 @@ from bucketlog.replica.rounds import list_rounds as list_rounds
 from bucketlog.replica.rounds import read_attachments as read_attachments
 from bucketlog.replica.rounds import read_rounds as read_rounds
 from bucketlog.replica.rounds import read_segment as read_segment
-from bucketlog.replica.spares import mark_end as mark_end
-from bucketlog.replica.spares import spares_of_unsealed as spares_of_unsealed
 from bucketlog.replica.trail import Stretch as Stretch
 from bucketlog.replica.trail import extend_trail as extend_trail
 from bucketlog.replica.trail import read_collected_rounds as read_collected_rounds

@@ -349,9 +349,9 @@ class Checkout:
             logger.warning("%s. It will be repaired from the bucket.", error.problem)
         self._replica.note_damage()
 
-    async def secure(self, head: Head, etag: str) -> None:
+    async def confirm(self, head: Head) -> None:
         """As a write would before it builds on that `head`. If its last round has a rival, this stops the store."""
-        await self._replica.spares.before_swap(head, etag)
+        await self._log.confirmer.confirm_last(head)
 
     async def require_home(self) -> None:
         """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
+from bucketlog.bucket.probe import waits_after_moving
 from bucketlog.checkout import (
     Checkout,
     Fence,
@@ -104,9 +105,11 @@ async def _shed_handover(old: BucketClient, opened_at: int) -> None:
     try:
         found = await examine(old)
         if found.forward and found.forward.round < opened_at and (head := handover_in(found.body).head):
-            last = HeadBytes(head).header.position
-            await old.create(names.new_object("heads", last, old.env.random), found.body)
-            await mark_end(old, last, shed := closed_head(last.store_id, found.forward, Handover()))
+            last = HeadBytes(head).whole()
+            await old.create(names.new_object("heads", last.position, old.env.random), found.body)
+            shed = closed_head(last.position.store_id, found.forward, Handover())
+            if last.index.waits_for_spares:
+                await mark_end(old, last.position, shed)
             await old.swap(names.HEAD, shed, found.replaces)
     except Unavailable as error:
         logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
@@ -266,10 +269,10 @@ class _Mover:
             elif stranded := self._stranded_jobs(view):
                 await self._require_stopped(stranded)
                 left_s = patience()
-            elif not is_own_turn and await has_spare_after(old, head.position):
+            elif not is_own_turn and await has_spare_after(old, head):
                 lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
-                await checkout.secure(head, etag)
+                await checkout.confirm(head)
                 for fence in fences:
                     fence.check()
                     if version_of(view, fence.key) != fence.generation:
@@ -318,7 +321,9 @@ class _Mover:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
         at, to = last.position, self._to
         found, index = await self._hand_over(last, handover.heartbeats)
-        id, index = new_id(at.round, 1, self._env.random), replace(index, home=home, floor=at.round + 1)
+        waits = waits_after_moving(self._old.bucket, to.bucket, index.waits_for_spares)
+        id = new_id(at.round, 1, self._env.random)
+        index = replace(index, home=home, floor=at.round + 1, waits_for_spares=waits)
         opened = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)

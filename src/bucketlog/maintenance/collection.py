@@ -15,7 +15,16 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout import Checkout, Fence, Stretch, extend_trail, naming_writes, read_manifest, spares_of_unsealed
+from bucketlog.checkout import (
+    Checkout,
+    Fence,
+    Stretch,
+    copy_unsealed,
+    extend_trail,
+    naming_writes,
+    read_manifest,
+    spares_of_unsealed,
+)
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import setting
 from bucketlog.history.archive import Archive, Wanted
@@ -162,10 +171,10 @@ class _Collector:
             if (floor := self._plan(head).floor) > head.index.floor:
                 await checkout.commit(Request(edit=RaiseFloor(floor, []), lineage=head.position.lineage), self._fences)
         head, garbage = await self._survey(lambda head: head)
-        await self._client.delete([entry.key for entry in garbage])
+        await self._delete(head, garbage)
         if self._is_erasure:  # a listing can stop short, and a write that was given up can land late
             head, remains = await self._survey(lambda head: head)
-            await self._client.delete([entry.key for entry in remains])
+            await self._delete(head, remains)
             garbage = list({entry.key: entry for entry in garbage + remains}.values())
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
@@ -186,6 +195,13 @@ class _Collector:
                 f"Run this again in {SPARED_S / 60:g} minutes."
             )
         return self._report(head, garbage, heartbeats, dry_run=False)
+
+    async def _delete(self, head: Head, garbage: list[Listed]) -> None:
+        """Some of it may be the only spares of rounds that are not sealed yet, so those are first stored again."""
+        keys, sealed_through = [entry.key for entry in garbage], head.index.sealed_through
+        if head.unsealed() and any("/segments/" in key and (names.round_of(key) or 0) > sealed_through for key in keys):
+            await copy_unsealed(self._client, head)
+        await self._client.delete(keys)
 
     async def _change_history(self, is_asked_for: bool) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)

@@ -43,6 +43,7 @@ _MARKED: Final = 4  # the body holds every change, and the frame ends with a `ke
 _NO_SYSTEM_KEYS: Final = 8
 _CARRIES_ALL: Final = 16
 _SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
+_NO_WAIT: Final = 64  # its writes are saved without waiting for its spare
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
@@ -125,6 +126,11 @@ class Frame(Struct, frozen=True, gc=False):
     @property
     def has_attachments(self) -> bool:
         return bool(self.flags & _HAS_ATTACHMENTS)
+
+    @property
+    def waits_for_spare(self) -> bool:
+        """The store's setting as of this round, so that whoever reads a verdict here knows when to report it."""
+        return not self.flags & _NO_WAIT
 
     @property
     def start(self) -> int:
@@ -316,7 +322,7 @@ class Draft(Struct):
         self.notes.append(note)
         self.commit += verdict is Verdict.COMMITTED
 
-    def frame(self, after: Position, time: float) -> Frame:
+    def frame(self, after: Position, time: float, waits_for_spare: bool = True) -> Frame:
         carried = self.carried or Changes()
         body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
@@ -325,6 +331,7 @@ class Draft(Struct):
             flags = _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
             if len(self.changes.keys) <= _MOST_MARKS:
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
+        flags |= _NO_WAIT * (not waits_for_spare)
         split = _split(self.ids)
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)

@@ -149,12 +149,12 @@ class Head(Struct, frozen=True):
         """The head after a commit that changes no record."""
         draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
         draft.decide(id, Verdict.COMMITTED, note)
-        return self.then(draft.frame(self.position, time), index, CombinerInfo(), tuning)
+        return self.then(draft.frame(self.position, time, index.waits_for_spares), index, CombinerInfo(), tuning)
 
 
-def first_head(start: Position, home: Home | None = None) -> Head:
+def first_head(start: Position, home: Home | None = None, waits_for_spares: bool = True) -> Head:
     index = Index([Lineage(start.lineage, None, "init")], [SnapshotRef("", start, 0)], [], 0, 0, home=home)
-    return Head(start, CombinerInfo(), [], index)
+    return Head(start, CombinerInfo(), [], replace(index, waits_for_spares=waits_for_spares))
 
 
 def _front_bytes(packed_index: bytes) -> int:

@@ -5,7 +5,7 @@ that its predecessor refers to, or that are named at or above the floor.
 """
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from bucketlog.protocol import names
 from bucketlog.protocol.places import Home
@@ -53,6 +53,7 @@ class Index(Struct, frozen=True, array_like=True):
     attached_bytes: int = 0  # the size of every attachment so far, which `log_bytes` leaves out
     collected: Position | None = None  # where the last collection began
     home: Home | None = None  # only a store of the first release has none, until it is upgraded
+    waits_for_spares: bool = True  # a write is saved only once its round is stored outside `head` too
 
     @property
     def first_round(self) -> int:
@@ -128,9 +129,10 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
 
 class Configure(_Edit, frozen=True, tag="Configure"):
     history_s: float | None = None
+    waits_for_spares: bool | None = None
 
     def apply(self, index: Index, at: Position) -> Index | None:
-        return index if self.history_s is None else replace(index, history_s=self.history_s)
+        return replace(index, **{name: value for name, value in asdict(self).items() if value is not None})
 
 
 Edit = AddSnapshot | MergeSegments | RaiseFloor | Configure

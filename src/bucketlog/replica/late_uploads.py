@@ -8,10 +8,11 @@ from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.protocol.segments import SegmentRef, encode_segment
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
 
 _PROMPT_S = 2.0  # an erasure leaves a round twice this long
@@ -22,6 +23,14 @@ async def get_start(client: BucketClient, key: str, length: int) -> Fetched | Un
         HEAD_TIMEOUT_S, lambda timeout_s: client.bucket.get(key, length=length, timeout_s=timeout_s)
     )
     return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
+
+
+async def copy_unsealed(client: BucketClient, head: Head) -> SegmentRef | None:
+    """Store the rounds that no segment has yet as a new one. None if an erasure has overtaken it."""
+    key = names.new_object("segments", head.position, client.env.random)
+    segment, data = encode_segment(key, head.position.store_id, frames := head.unsealed())
+    await client.create(key, data)
+    return None if await take_back_if_erased(client, key, frames) else segment
 
 
 async def take_back_if_erased(client: BucketClient, key: str, frames: Sequence[Frame]) -> bool:

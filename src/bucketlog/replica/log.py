@@ -15,6 +15,7 @@ from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
+from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.late_uploads import get_start
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
@@ -31,6 +32,7 @@ class Log:
         self._local = local
         self.replica = Replica(client, local, store_id)
         self.poller = Poller(self.replica, local, client, interval_s)
+        self.confirmer = Confirmer(client, self.replica, self.whole_head)
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 

@@ -1,13 +1,14 @@
 """Keeps a local copy in step with `head`. The copy changes only here, by applying the log."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, Stored, Unknown
+from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.local.disk import unusable
@@ -34,6 +35,8 @@ from bucketlog.tasks import Signal
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
 _REMEMBERED_ROUNDS = 32
+
+ConfirmSwap = Callable[[Head, str, Moment], Awaitable[None]]
 
 
 class Replica:
@@ -123,19 +126,20 @@ class Replica:
             found = Finding(Step.APPLY, news.header, news.frames_after(held.position), None)
             await self._apply(found, held, news.confirmation())
             self._see(found, news.etag)
-            self._note_confirmed(news.sent_at)
+            self._note_confirmed(news.sent_at, news.sent_wall)
 
     async def swap(
-        self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend
+        self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend, confirm: ConfirmSwap
     ) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
-        self.spares.note_sending(head)
+        self.spares.note_made(head)
         sent, reply = await self.requests.swap(head, replaces, may_send)
         if isinstance(reply, Unknown):
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
             return reply
-        await self.spares.after_swap(head, reply.etag)
+        await confirm(head, reply.etag, Moment(sent.at, sent.wall))  # so that a rival round never enters the copy
+        self.spares.note_made(head)  # a poll may have passed over its round since
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
         self._see(found, reply.etag)
         self.known = replace(self.known, swapped_round=frame.round)
@@ -297,6 +301,8 @@ class Replica:
         if fresh := [frame for frame in found.frames if frame.round > self.known.round]:
             continues = self.latest and fresh[0].follows(self.latest[-1])
             self.latest = (self.latest + fresh if continues else fresh)[-_REMEMBERED_ROUNDS:]
+            if fresh[-1].waits_for_spare != self.known.waits_for_spares:
+                self.known = replace(self.known, waits_for_spares=fresh[-1].waits_for_spare)
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
         self.spares.note_seen(found.header.position, found.frames)
 
@@ -310,9 +316,9 @@ class Replica:
                 self._confirmed_by = sent.bucket
             if self._bulletin and (header := self.known.header) and header.position == confirmation.position:
                 self._bulletin.post(header, max(frames, self.latest, key=len), confirmation)
-        self._note_confirmed(sent.at, sent.number)
+        self._note_confirmed(sent.at, sent.wall, sent.number)
 
-    def _note_confirmed(self, sent_at: float, number: int = 0) -> None:
-        self.known, self.lacks_news = self.known.confirming(sent_at, number), False
+    def _note_confirmed(self, sent_at: float, sent_wall: float, number: int = 0) -> None:
+        self.known, self.lacks_news = self.known.confirming(sent_at, number, sent_wall), False
         self._client.trim_progress()
         self.changed.notify()

@@ -5,6 +5,7 @@ import math
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.environment import Moment
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
 from bucketlog.tuning import Tuning
 
@@ -22,6 +23,12 @@ class Known(Struct, frozen=True, gc=False):
     confirmed_at: float = -math.inf  # when the last request that confirmed it was sent, by any process here
     confirmed_by: int = 0  # the number of the last such request of this process's own
     swapped_round: int = 0  # the last that this process made
+    confirmed_wall: float = 0.0  # `confirmed_at` by the wall clock
+    waits_for_spares: bool = False  # as the last round that was seen says; only for timing
+
+    @property
+    def confirmed(self) -> Moment:
+        return Moment(self.confirmed_at, self.confirmed_wall)
 
     @property
     def round(self) -> int:
@@ -49,8 +56,9 @@ class Known(Struct, frozen=True, gc=False):
             return replace(self, header=header, head=head, etag=etag)
         return self
 
-    def confirming(self, sent_at: float, number: int = 0) -> "Known":
-        return replace(self, confirmed_at=max(self.confirmed_at, sent_at), confirmed_by=max(self.confirmed_by, number))
+    def confirming(self, sent_at: float, number: int = 0, sent_wall: float = 0.0) -> "Known":
+        at, wall = max(self.confirmed, (sent_at, sent_wall))
+        return replace(self, confirmed_at=at, confirmed_wall=wall, confirmed_by=max(self.confirmed_by, number))
 
     def distrusted(self) -> "Known":
         return replace(self, confirmed_at=-math.inf)

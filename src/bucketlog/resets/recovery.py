@@ -1,5 +1,6 @@
 """Starts a new lineage from a verified checkout: where `head` was lost or rolled back, or at another place."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from functools import partial
@@ -8,14 +9,16 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry, logger
 from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Listed, Unknown
-from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.probe import require_conditional_writes, waits_after_moving
 from bucketlog.checkout import (
+    PROMPT_SPARE_S,
     Checkout,
     Fence,
     LocalView,
     cloned_from,
     extend_trail,
     has_remains,
+    is_emptied,
     naming_writes,
     new_home,
     not_home,
@@ -32,7 +35,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import Handover, Home, backup_head, closed_head, is_end_mark, stop_notice
+from bucketlog.protocol.places import STOP_NOTICE, Home, backup_head, is_end_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -50,19 +53,18 @@ from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
+from bucketlog.resets.old_heads import last_replaced_head
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.stand_in import stand_in_for
 from bucketlog.resets.standing import (
     Standing,
+    contradiction_of,
     examine,
-    has_spare_after,
     is_same_address,
     occupied,
     replace_head,
-    stop_notice_after,
-    was_put_back,
 )
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends, remembered_home
@@ -75,6 +77,7 @@ PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, th
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
+_LATE_SPARE_WAIT_S = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
 
 
 async def recover(
@@ -101,7 +104,7 @@ async def recover(
         stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
         aclosing(checkout.client.at(checkout.bucket.url)) as origin,
     ):
-        recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs)
+        recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
 
@@ -121,7 +124,13 @@ class _Recovery:
     """It first surveys, which brings the local copy as far as the bucket's remains lead, and writes nothing there."""
 
     def __init__(
-        self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool, pruned: PrunedOutputs
+        self,
+        checkout: Checkout,
+        origin: BucketClient,
+        to: BucketClient | None,
+        discard: bool,
+        pruned: PrunedOutputs,
+        dry_run: bool,
     ) -> None:
         self._pruned_outputs = pruned
         self._checkout = checkout
@@ -130,7 +139,6 @@ class _Recovery:
         self._is_elsewhere = to is not None
         self._predecessors = Predecessors(checkout, origin, to or origin)
         self._to_close: list[Place] = []
-        self._closed: list[Place] = []
         self._salvage = Salvage(checkout, discard)
         self._began_at = checkout.position
         self._left_out = LeftOut(checkout, self._salvage.ancestry)
@@ -140,8 +148,9 @@ class _Recovery:
         self._was_old_format = not ((status := checkout.status()) and status.origins)
         self._history_round = status.history_round if status else 0
         self._is_erasing = False  # the copy that it replaces
-        self._moved_at = -1  # the last round before a move to the new place
-        self._mark = b""  # its own end mark
+        self._is_dry_run = dry_run
+        self._waited = True  # for spares, at `_held`
+        self._emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
         self._spared_below = 0  # what an earlier recovery left in that copy
 
     async def survey_here(self) -> Standing:
@@ -194,7 +203,6 @@ class _Recovery:
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
         await earlier.visit(target)
-        self._moved_at = target.awaited_after
         if not (found.store_id or earlier.has_met_target):
             await require_no_strangers(to)
             if not force and (found.replaces != CREATE or await has_remains(to)):
@@ -219,7 +227,6 @@ class _Recovery:
             self._require_not_left(sources)
         await self._client.move_to(to.bucket)
         self._to_close = [] if force else earlier.to_close
-        self._closed = [] if force else [place for place in earlier.places if not place.must_be_closed]
         self._findings.append(f"The store starts again at {to.bucket.url}.")
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
         if target.copy_of and found.head:
@@ -243,7 +250,8 @@ class _Recovery:
             await client.swap(names.HEAD, backup_head(checkout.store_id), CREATE)
             if (found := await examine(client)).body != backup_head(checkout.store_id):
                 raise occupied(client.bucket, "something new")
-        view, salvage = checkout.view(), self._salvage
+        found = await self._stop_if_emptied(found)
+        view, salvage, self._waited = checkout.view(), self._salvage, self._waits_for_spares
         held = self._held = view.position
         # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
@@ -261,6 +269,9 @@ class _Recovery:
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time, home = new_id(start.round, 1, env.random), client.time(), await new_home(client)
         recent, noted = checkout.recent_frames(), noted_in(view)
+        waits = self._waited
+        if self._is_elsewhere:
+            waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
 
         def new_head() -> Head:
             known, disputed = best_index(salvage.indexes, held), self._left_out.rounds
@@ -269,9 +280,9 @@ class _Recovery:
             final = records.with_writes(noting(lineages), commit)
             draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
             decide_reset(draft, id, Note(env.author(), message), uploaded)
-            frame, index = draft.frame(start, time), Index(lineages, [], [], start.round, start.round)
+            frame, index = draft.frame(start, time, waits), Index(lineages, [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
-            index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home)
+            index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home, waits_for_spares=waits)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
         try:
@@ -282,27 +293,22 @@ class _Recovery:
             recent = []
         await self._take_outputs()
         write, [frame] = WriteState(), new_head().frames
-        write.id, self._mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
+        write.id, mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
         with naming_writes(write):
             async with self._withdrawn_if_refused(uploaded):
                 kept = await self._before_replacing(client, found, found)
                 for fence in fences:  # no log is left to judge them
                     fence.check()
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
-                    await self._predecessors.close(earlier, held, start.round, self._before_replacing)
                     async with aclosing(earlier.client()) as old:
-                        await self._shut_out_late_round(old, self._mark)
-                for earlier in self._closed:
-                    # An earlier try closed it, and may have got no further.
-                    if (forward := earlier.found.forward) and forward.round >= held.round + RECOVERY_GAP:
-                        async with aclosing(earlier.client()) as old:
-                            await self._shut_out_late_round(old, closed_head(held.store_id, forward, Handover()))
+                        await self._require_no_late_round(old)
+                    await self._predecessors.close(earlier, held, start.round, self._before_replacing, self._waited)
                 if not self._is_elsewhere or self._predecessors.has_met_target:
-                    await self._shut_out_late_round(client, None if self._is_before_an_opening() else self._mark)
+                    await self._require_no_late_round(client)
                 write.note_sent(frame.round)
                 report = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
-            await mark_ends(client, held, found, self._mark)
+            await mark_ends(client, held, self._waited, found, mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
                 for closed in self._to_close:
@@ -317,32 +323,38 @@ class _Recovery:
                 report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
-    def _is_before_an_opening(self) -> bool:
-        """Whether a move or a rival recovery may yet open the place with the next round, which a mark would stop."""
-        held = self._held
-        is_first = held.round >= RECOVERY_GAP and self._salvage.first_rounds.get(held.lineage) == held.round
-        return held.round == self._moved_at or (is_first and not self._checkout.recent_frames())
+    @property
+    def _waits_for_spares(self) -> bool:
+        """The store's setting as far as the local copy has come, and so the rule for the round after that."""
+        frames = self._checkout.recent_frames()
+        return not frames or frames[-1].waits_for_spare
 
-    async def _shut_out_late_round(self, client: BucketClient, mark: bytes | None) -> None:
-        """The lost `head` may have had one more round, whose writes are called saved once it has its spare.
-
-        Without a mark, it only looks for that.
-        """
+    async def _require_no_late_round(self, client: BucketClient) -> None:
+        """It may be saved, if a swap has made `head` again since the survey, or if its spare could not be listed."""
         key = names.spare_after(self._held)
-        if not client.bucket.may_swap_twice or self._salvage.has_met(client.bucket, key):
+        if not self._waited or self._salvage.has_met(client.bucket, key):
             return
         try:
-            is_taken = await client.swap(key, mark, CREATE) if mark else await has_spare_after(client, self._held)
+            is_late = await client.listed(key) and not await client.read(key, is_end_mark)
         except Unavailable as error:
-            self._do_without(error)
-            is_taken = False
-            with suppress(Unavailable):  # it is then an object that cannot be read either
-                is_taken = await has_spare_after(client, self._held)
-        if is_taken and not await client.read(key, is_end_mark):
+            return self._do_without(error)
+        if is_late:
             raise Conflict(
                 f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
                 "Run it again, and it keeps that write."
             )
+
+    async def _stop_if_emptied(self, found: Standing) -> Standing:
+        """Only its lack of an anchor keeps writers from that `head`, and the recovery is about to store one."""
+        client = self._client
+        if (client.bucket.url, client.bucket.endpoint) not in self._emptied:
+            return found
+        await self._before_replacing(client, found, found)
+        notice = stop_notice(found.round, "outlived the other objects")
+        await client.swap(names.HEAD, notice, found.replaces)
+        if (found := await examine(client)).body != notice:
+            raise Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
+        return found
 
     @asynccontextmanager
     async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
@@ -351,16 +363,8 @@ class _Recovery:
             yield
         except (Conflict, Diverged, NotLive):
             with suppress(Unavailable):
-                client, end = self._client, names.spare_after(self._held)
-                if not (found := await examine(client)).forward:  # or this one may have landed, and been moved since
-                    await client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
-                is_back = found.head and found.head.position == self._held  # and its end mark would stop it
-                if (
-                    is_back
-                    and await has_spare_after(client, self._held)
-                    and await client.read(end, bytes) == self._mark
-                ):
-                    await client.delete([end])
+                if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
+                    await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
             raise
 
     async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
@@ -452,6 +456,13 @@ class _Recovery:
     def _history_s(self) -> float:
         return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
 
+    def _trouble_at(self, found: Standing, url: str) -> str:
+        if any(url == emptied for emptied, _ in self._emptied):
+            return f"The objects of {url} have been deleted, all but its head."
+        if found.head is None:
+            return f"The head of {url} is {'missing' if found.replaces == CREATE else 'damaged'}."
+        return f"{url} was rolled back, and is now at commit {found.head.position.commit}."
+
     def _require_nothing_lost(self) -> None:
         if not self._may_discard:
             self._left_out.refuse()
@@ -460,7 +471,7 @@ class _Recovery:
         held, abandoned = self._held, self._left_out.commit
         salvaged = held.commit - self._began_at.commit
         finding = (
-            " ".join(self._findings if self._is_elsewhere else [_trouble_at(found, self._client.bucket.url)])
+            " ".join(self._findings if self._is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
             + (f" {self._left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
@@ -477,7 +488,8 @@ class _Recovery:
 
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
-        checkout, salvage = self._checkout, self._salvage
+        checkout, salvage, env = self._checkout, self._salvage, self._checkout.env
+        settled_at = env.now() + _LATE_SPARE_WAIT_S  # every `head` has been read
         heads = {place: head for place in places if (head := place.last_head)}
         for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
             await self._go_to(place)
@@ -486,14 +498,23 @@ class _Recovery:
                     if other.position.round < head.position.round:
                         await self._left_out.compare(other, head)
         snapshots: dict[tuple[Place, Position], FoundSnapshot] = {}
+        replaced, unread_versions = await self._replaced_heads(places)
         may_lead_on = True
         while may_lead_on:  # one place's rounds may continue another's
-            before = checkout.position
+            before, is_settled = checkout.position, self._is_dry_run or env.now() >= settled_at
             for place in places:
                 await self._go_to(place)
-                await salvage.run(place.found.body, is_sound=bool(place.found.head), may_skip=not place.is_live)
+                bodies = [place.found.body, replaced.get(place, b"")]
+                await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
                 snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
             may_lead_on = len(places) > 1 and checkout.position != before
+            if self._waits_for_spares and not is_settled:  # a later spare is reported only on another read of `head`
+                await asyncio.sleep(settled_at - env.now())
+                may_lead_on = True
+        if unread_versions and checkout.recent_frames() and self._waits_for_spares:
+            logger.warning("%s. But this store waits for a spare of every write.", unread_versions.problem)
+        elif unread_versions:
+            self._do_without(unread_versions)
         salvage.require_nothing_unread()
         held = self._held = checkout.position
         salvage.ancestry.add_forks(noted_in(checkout.view()))
@@ -518,8 +539,23 @@ class _Recovery:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target
             if (found.store_id is None and not (is_new or place.unread)) or place.is_live:
-                self._findings.append(_trouble_at(found, place.url))
+                self._findings.append(self._trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
+
+    async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unavailable | None]:
+        """The old version of `head` at each place that may have lost one, and why any could not be read."""
+        replaced, failure = {}, None
+        for place in places:
+            found = place.found
+            if not (found.forward or found.is_backup or place.copy_of or found.body.startswith(STOP_NOTICE)):
+                await self._go_to(place)
+                try:
+                    replaced[place] = await last_replaced_head(
+                        self._client, self._checkout.store_id, self._history_round
+                    )
+                except Unavailable as error:
+                    failure = error
+        return replaced, failure
 
     def _require_heads_read(self, places: list[Place]) -> None:
         """`force` speaks for a place that is gone. One that lists its `head` may only be throttled."""
@@ -551,8 +587,11 @@ class _Recovery:
             await client.delete(await client.env.offload(find))
 
     async def _require_unhealthy(self, head: Head) -> None:
-        held = self._held
+        client, held = self._client, self._held
         divergence.require_same_store(held.store_id, head.position)
+        if await is_emptied(client, head):
+            self._emptied.add((client.bucket.url, client.bucket.endpoint))
+            return
         try:
             divergence.require_not_ahead(held, head.position)
             await self._checkout.is_proven_prefix(held, head)
@@ -560,9 +599,9 @@ class _Recovery:
             if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
                 raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
             return
-        if await was_put_back(self._client, head.position):
+        if (contradiction := await contradiction_of(client, head)) and not is_end_mark(contradiction):
             return
-        if await stop_notice_after(self._client, head.position) not in (None, self._mark):
+        if contradiction.startswith(STOP_NOTICE):
             raise NotLive(
                 f"The head of {self._client.bucket.url} was put back after a recovery had begun, so the next write "
                 "will stop the store. Nothing was changed",
@@ -620,9 +659,3 @@ def _damaged_forward(url: str) -> NotLive:
         f"The store has left {url}, whose forwarding address is damaged, so nothing was changed",
         advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
     )
-
-
-def _trouble_at(found: Standing, url: str) -> str:
-    if found.head is None:
-        return f"The head of {url} is {'missing' if found.replaces == CREATE else 'damaged'}."
-    return f"{url} was rolled back, and is now at commit {found.head.position.commit}."

@@ -15,13 +15,14 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.format_1 import old_index
 from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
-from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
+from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.protocol.places import forward_in, handover_in, is_end_mark
+from bucketlog.protocol.places import forward_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.resets.noted_lineages import noted_in
+from bucketlog.resets.standing import sound_head
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.tasks import in_lanes
 
@@ -70,7 +71,7 @@ class Salvage:
             return await self._leap_to(head)
         return False
 
-    async def run(self, head: bytes, *, is_sound: bool, may_skip: bool) -> None:
+    async def run(self, heads: list[bytes], *, is_sound: bool, may_skip: bool) -> None:
         """With `may_skip`, a snapshot can bridge rounds that are gone."""
         held, self._spans, self._bridges, self.snapshots = self._checkout.position, [], [], []
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
@@ -86,7 +87,8 @@ class Salvage:
             return named[key] > held.round or is_newer or ("/heads/" in key and named[key] == held.round)
 
         await in_lanes(list(filter(may_have_news, named)), self._note_object)
-        await self._note_head(head)
+        for head in heads:
+            await self._note_head(head)
         if may_skip:  # the rounds that lead up to an earlier recovery may be those that it discarded
             lineages = {span.lineage for span in self._spans if span.last >= held.round + RECOVERY_GAP}
             await self._cross([bridge for bridge in self._bridges if bridge.position.lineage in lineages])
@@ -163,7 +165,7 @@ class Salvage:
     async def _read_kept_head(self, key: str) -> bytes:
         """It may have been damaged when it was kept, and then only the server can vouch for its bytes."""
         try:
-            return await self._client.read(key, _sound_head)
+            return await self._client.read(key, sound_head)
         except DamagedObject as damaged:
             return damaged.body
 
@@ -301,14 +303,6 @@ def unread(error: Unavailable) -> Unavailable:
 
 def _is_segment(key: str) -> bool:
     return "/segments/" in key and not key.endswith(names.outline_of(""))
-
-
-def _sound_head(data: bytes) -> bytes:
-    if forward_in(data):
-        handover_in(data)
-    else:
-        HeadBytes(data).whole()
-    return data
 
 
 def _intact_frames(data: bytes) -> list[Frame]:

@@ -4,12 +4,12 @@ from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.checkout import rival_of_last
 from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import STOP_NOTICE, Forward, Home, forward_in, handover_in, is_end_mark
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.places import Forward, Home, forward_in, handover_in
 
 _MISSES_TO_BELIEVE = 4
 
@@ -62,6 +62,15 @@ async def examine(client: BucketClient) -> Standing:
     return await client.until_answered(Action.READ, f"read {client.bucket.url}/head", attempt)
 
 
+def sound_head(data: bytes) -> bytes:
+    """Raises `Corrupt` unless it is a whole `head` or forwarding address."""
+    if forward_in(data):
+        handover_in(data)
+    else:
+        HeadBytes(data).whole()
+    return data
+
+
 def _decode(reply: Fetched) -> Standing:
     etag, body = reply.etag, reply.body
     if forward := forward_in(body):
@@ -73,24 +82,16 @@ def _decode(reply: Fetched) -> Standing:
     return Standing(etag, body, head.position.store_id, head)
 
 
-async def has_spare_after(client: BucketClient, at: Position) -> bool:
-    """Or an end mark. Either is stored only once `head` has left that position."""
-    return client.bucket.may_swap_twice and await client.listed(names.spare_after(at)) is not None
+async def has_spare_after(client: BucketClient, head: Head) -> bool:
+    """Or an end mark. Either is stored only once `head` has been replaced."""
+    return head.index.waits_for_spares and await client.listed(names.spare_after(head.position)) is not None
 
 
-async def was_put_back(client: BucketClient, at: Position) -> bool:
-    """Whether `head` is at that position though a round has followed it here."""
-    return await _is_overtaken(client, at) and not await client.read(names.spare_after(at), is_end_mark)
-
-
-async def stop_notice_after(client: BucketClient, at: Position) -> bytes | None:
-    """The end mark of a recovery, if `head` is at that position, so that the next write would meet it."""
-    data = await client.read(names.spare_after(at), bytes) if await _is_overtaken(client, at) else b""
-    return data if data.startswith(STOP_NOTICE) else None
-
-
-async def _is_overtaken(client: BucketClient, at: Position) -> bool:
-    return bool(await has_spare_after(client, at) and (head := (await examine(client)).head) and head.position == at)
+async def contradiction_of(client: BucketClient, head: Head) -> bytes:
+    """The spare or end mark which shows that `head` was put back, and would stop the next write. Empty if none."""
+    if await has_spare_after(client, head) and (now := (await examine(client)).head) and now.position == head.position:
+        return await client.read(names.spare_after(head.position), bytes)
+    return await rival_of_last(client, head)
 
 
 async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool:

@@ -155,8 +155,8 @@ class Predecessors:
     def to_close(self) -> list[Place]:
         return [place for place in self.places if place.must_be_closed]
 
-    async def close(self, place: Place, held: Position, round: int, before_replacing: Replacing) -> None:
-        """Give it a forwarding address."""
+    async def close(self, place: Place, held: Position, round: int, before_replacing: Replacing, waits: bool) -> None:
+        """Give it a forwarding address. `waits` is the store's setting at `held`."""
         async with aclosing(place.client()) as old:
             forward = forward_between(old.bucket, self._to.bucket, round)
             body, found = closed_head(self._checkout.store_id, forward, Handover()), place.found
@@ -172,13 +172,15 @@ class Predecessors:
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
-            await mark_ends(old, held, found if found.head else place.found, body)
+            await mark_ends(old, held, waits, found if found.head else place.found, body)
 
 
-async def mark_ends(client: BucketClient, held: Position, replaced: Standing, mark: bytes) -> None:
+async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced: Standing, mark: bytes) -> None:
     """A `head` that was lost was probably at the local copy's round."""
-    for last in dict.fromkeys([held, replaced.head.position if replaced.head else held]):
-        await mark_end(client, last, mark)
+    ends = {held: waits} | ({head.position: head.index.waits_for_spares} if (head := replaced.head) else {})
+    for last, is_waited_for in ends.items():
+        if is_waited_for:
+            await mark_end(client, last, mark)
 
 
 def is_same_state(before: Standing, now: Standing) -> bool:

@@ -53,6 +53,7 @@ class Answerer:
         client, retry = self._client, Retry(self._client.env)
         with suppress(Error):  # its writer will ask again
             [[frame]] = [frames async for frames in self._log.rounds(round - 1, round)]
+            await self._log.confirmer.confirm(frame, frame.lineage)  # its writer takes the answer's word for that
             body = Answer.of(frame, proposals).encode(self._log.replica.store_id)
             put = partial(client.bucket.put, names.answer(proposals[0].id), body, replaces=CREATE)
             while retry.failures < _UPLOAD_TRIES:

@@ -31,8 +31,8 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.clones import CloneUntested
+from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
-from bucketlog.replica.spares import Unsecured
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.doubts import (
     Doubts,
@@ -138,7 +138,7 @@ class Committer:
                 except HistoryGone as error:  # it may be undecided, so it must still be cancelled
                     decision, gone = None, error
                 if decision and decision.verdict <= Verdict.EDITED and decision.round == at.round:
-                    await self._secure_newest(head)
+                    await self._confirm_newest(head)
         except TimeoutError:
             raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
         except (Unavailable, HistoryGone) as error:
@@ -153,15 +153,14 @@ class Committer:
             ) from gone
         return decision
 
-    async def _secure_newest(self, head: Head) -> None:
+    async def _confirm_newest(self, head: Head) -> None:
         """Its maker may have been cut off first. Whoever may not write can only say what `head` says."""
-        replica = self._replica
-        if head.format == FORMAT_VERSION and head.frames and replica.spares.is_needed_for(head.frames[-1]):
+        if head.format == FORMAT_VERSION and head.frames and self._log.confirmer.must_wait_for(head.frames[-1]):
             try:
-                await replica.residence.examine(head.index)
-                await replica.spares.before_swap(head, replica.known.etag if replica.known.head is head else "")
-            except (NotLive, CloneUntested, Unsecured) as error:
-                if isinstance(error, Unsecured) and not self._client.was_denied:
+                await self._replica.residence.examine(head.index)
+                await self._log.confirmer.confirm_last(head)
+            except (NotLive, CloneUntested, Unconfirmed) as error:
+                if isinstance(error, Unconfirmed) and not self._client.was_denied:
                     raise
 
     async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:

@@ -14,8 +14,8 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Post
 from bucketlog.replica.bulletin import Interest
+from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
-from bucketlog.replica.spares import Unsecured
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, Asker
@@ -120,7 +120,7 @@ class Writer:
                 try:
                     if not await self._step():
                         return
-                except Unsecured:
+                except Unconfirmed:
                     self.machine.swap_ended(Ending.FAILED, self._env.now())
                 except Error as error:
                     self.machine.abdicate()
@@ -276,7 +276,7 @@ class Writer:
     async def _swap(self, swap: Swap) -> None:
         if (head := (known := self._replica.known).head) is None:
             return
-        await self.rounds.prepare(head, known.etag, swap.may_be_last)
+        await self.rounds.prepare(head, swap.may_be_last)
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []

@@ -137,13 +137,12 @@ class PendingWrites:
             for write in writes:
                 write.read(frame)
 
-    async def _secure(self, frame: Frame) -> None:
-        """Only the newest round can lack its spare: see `Spares`."""
-        spares, known = self._replica.spares, self._replica.known
-        if not (spares.is_needed_for(frame) and known.header and known.header.position.chain == frame.chain):
+    async def _confirm(self, frame: Frame) -> None:
+        """Before any verdict is taken from it, or from the rounds before it."""
+        if not self._log.confirmer.must_wait_for(frame):
             return
         if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id)), None):
-            await spares.secure(frame, seen.lineage if frame.is_reset else frame.lineage, known.etag)
+            await self._log.confirmer.confirm(frame, seen.lineage if frame.is_reset else frame.lineage)
 
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position."""
@@ -155,7 +154,7 @@ class PendingWrites:
             try:
                 async with aclosing(self._log.rounds(after, min(through.round, oldest.exposed_through))) as batches:
                     async for frames in batches:
-                        await self._secure(frames[-1])
+                        await self._confirm(frames[-1])
                         self._decide(frames)
             except HistoryGone as error:
                 cause = error

@@ -99,7 +99,8 @@ class RoundBuilder:
             self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
-        frame = draft.frame(replace(head.position, time=credible_time), self._client.fine_time())
+        after = replace(head.position, time=credible_time)
+        frame = draft.frame(after, self._client.fine_time(), index.waits_for_spares)
         self._built = None if agenda.large or not self._ahead else (head.position.chain, frame.chain, judge.written)
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))

@@ -40,11 +40,11 @@ class Rounds:
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self.large_round_s = 0.0  # how long the last large write's round took to build and send
 
-    async def prepare(self, head: Head, etag: str, may_be_last: bool) -> None:
+    async def prepare(self, head: Head, may_be_last: bool) -> None:
         """All that may have to be waited for. A process that is about to end first sees to the sealing."""
         await self._replica.residence.examine(head.index)
         require_format(self._client.bucket, head)  # a round would upgrade the store
-        await self._replica.spares.before_swap(head, etag)
+        await self._log.confirmer.before_swap(head)
         tuning, sealer = self._env.tuning, self.builder.sealer
         is_crowded = head.combining.crowd >= tuning.upkeep_crowd
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
@@ -75,7 +75,8 @@ class Rounds:
             return Made(Ending.OUTDATED)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
-        reply = await self._replica.swap(new_head, etag, attachments, exposure.may_send)
+        confirm = self._log.confirmer.confirm_swap
+        reply = await self._replica.swap(new_head, etag, attachments, exposure.may_send, confirm)
         if guest:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):

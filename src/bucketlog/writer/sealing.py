@@ -1,14 +1,14 @@
 """Copies the rounds in `head` to a segment, so that a later round can drop them."""
 
 import asyncio
+from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Unavailable
-from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.segments import SegmentRef, encode_segment
-from bucketlog.replica.late_uploads import take_back_if_erased
+from bucketlog.protocol.segments import SegmentRef
+from bucketlog.replica.late_uploads import copy_unsealed
 from bucketlog.tasks import stop
 
 
@@ -42,10 +42,8 @@ class Sealer:
         await stop(self._upload)
 
     async def _seal(self, head: Head) -> SegmentRef | None:
-        key = self.last_key = names.new_object("segments", head.position, self._client.env.random)
-        segment, data = encode_segment(key, head.position.store_id, frames := head.unsealed())
-        try:
-            await self._client.create(key, data)
-        except Unavailable:
-            return None
-        return None if await take_back_if_erased(self._client, key, frames) else segment
+        with suppress(Unavailable):
+            if segment := await copy_unsealed(self._client, head):
+                self.last_key = segment.key
+                return segment
+        return None

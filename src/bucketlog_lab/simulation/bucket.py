@@ -26,6 +26,7 @@ from bucketlog.bucket.interface import (
     Stored,
     Traffic,
     Unknown,
+    Version,
 )
 from bucketlog_lab.simulation.environment import EPOCH_S
 from bucketlog_lab.simulation.loop import running_loop, true_time
@@ -90,6 +91,8 @@ class VirtualBucket:
         self.is_like_minio = False  # it ignores `If-Match` for a missing key, and is not trusted as S3 is
         self.has_md5_etags = True  # under KMS they are not
         self.has_checksums = True  # besides the ETags, as S3 has
+        self.is_versioned = False
+        self.replaced: dict[str, list[StoredObject]] = {}  # by key, oldest first, while it is versioned
         self.clock_error_s = 0.0
         self.objects: dict[str, StoredObject] = {}  # copy it, and put the copy back to roll the bucket back
         self.faults: list[Fault] = []
@@ -113,7 +116,7 @@ class VirtualBucket:
         address = self.endpoint if endpoint is None else endpoint, url
         if address not in self.places:
             place = self.places[address] = copy(self)
-            (place.endpoint, place.url), place.objects = address, {}
+            (place.endpoint, place.url), place.objects, place.replaced = address, {}, {}
             place.on_write = place.on_delete = place.may_write = None
         return self.places[address]
 
@@ -146,13 +149,19 @@ class VirtualBucket:
     def write(self, key: str, body: bytes) -> None:
         modified = float(int(self.time()))
         etag = md5(body if self.has_md5_etags else b"encrypted" + body).hexdigest()
+        self._keep_version(key)
         self.objects[key] = StoredObject(body, f'"{etag}"', modified)
         if self.on_write is not None:
             self.on_write(key, body)
 
     def delete(self, key: str) -> None:
+        self._keep_version(key)
         if self.objects.pop(key, None) and self.on_delete is not None:
             self.on_delete(key)
+
+    def _keep_version(self, key: str) -> None:
+        if self.is_versioned and key in self.objects:
+            self.replaced.setdefault(key, []).append(self.objects[key])
 
     def keys(self, prefix: str = "") -> list[str]:
         return sorted(key for key in self.objects if key.startswith(prefix))
@@ -199,7 +208,7 @@ class BucketClient:
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
-        self.may_swap_twice = bucket.is_like_minio
+        self.server = "MinIO" if bucket.is_like_minio else "AmazonS3"
         self.traffic = Traffic()
         self._bucket = bucket
         self._clock_offset_s: float | None = None
@@ -235,6 +244,20 @@ class BucketClient:
         if isinstance(reply, Fetched) and (link := self._bucket.downlinks.get(self.name.partition(".")[0])):
             await link.carry(len(reply.body), self.traffic)
         return reply
+
+    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
+        def effect(fault: str) -> Sequence[Version]:
+            return [Version(str(id), each.etag) for id, each in enumerate(self._bucket.replaced.get(key, []))][::-1]
+
+        return await self._send("LIST", f"{key}?versions", timeout_s, effect)
+
+    async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown:
+        def effect(fault: str) -> Fetched:
+            found = self._bucket.replaced[key][int(id)]
+            body = {"html_200": _HTML, "corrupt_body": found.body[::-1], "short_body": found.body[:-1]}
+            return Fetched(body.get(fault, found.body), found.etag, len(found.body))
+
+        return await self._send("GET", f"{key}?versionId={id}", timeout_s, effect)
 
     async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
         is_same = await self._send("GET", key, timeout_s, lambda _: self._bucket.read(key) == body)

@@ -1,0 +1,224 @@
+"""Decides when a round that `head` has shown is *confirmed*: its writes may be called saved, and it may be built on.
+
+Each round says whether its store waits for spares, so every process holds it to the same rule. If not, `head` is
+enough. If so, it also takes three facts:
+
+1. **The round owns its spare.** That is named for the round before, so only one successor can have it. This shows up a
+   server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
+2. **The store is still there.** Such a swap also succeeds once the whole prefix, with the rival's spare, is deleted.
+3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
+   either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
+   `head` that is sent afterwards must still descend from the round.
+
+A round that has a successor is confirmed, since whoever built on it came through here.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Final, TypeVar
+
+from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, Stored, Unknown
+from bucketlog.environment import Moment
+from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
+from bucketlog.protocol.places import is_end_mark, stop_notice
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.segments import encode_segment
+from bucketlog.replica.late_uploads import copy_unsealed, get_start
+from bucketlog.replica.replica import Replica
+from bucketlog.tasks import stop
+
+T = TypeVar("T")
+
+PROMPT_SPARE_S: Final = 2.0
+_START_BYTES = 64  # of a segment, which reach past its first frame's chain
+
+
+class Unconfirmed(Unavailable):
+    """The bucket did not answer. Writes that have time left may try again."""
+
+
+class Confirmer:
+    """Each public method raises unless the round is confirmed."""
+
+    def __init__(self, client: BucketClient, replica: Replica, whole_head: Callable[[], Awaitable[Head]]) -> None:
+        self._client = client
+        self._replica = replica
+        self._whole_head = whole_head
+        self._confirmed = b""  # the chain of the last round that was waited for
+
+    def must_wait_for(self, frame: Frame) -> bool:
+        return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= self._replica.known.round
+
+    async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
+        """For a round of the log that this process has seen."""
+        known = self._replica.known
+        await self._confirm(frame, lineage_before, known.etag, known.confirmed, is_own=False)
+
+    async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
+        """For a swap that has just succeeded."""
+        await self._confirm(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, sent, is_own=True)
+
+    async def confirm_last(self, head: Head) -> None:
+        """Whoever made its last round may have died before confirming it."""
+        if head.frames:
+            await self.confirm(head.frames[-1], _lineage_before(head, head.frames[-1]))
+
+    async def before_swap(self, head: Head) -> None:
+        """If the store has just begun to wait, earlier rounds may lack spares, and later ones are useless without."""
+        await self.confirm_last(head)
+        if [frame.waits_for_spare for frame in head.unsealed()[-2:]] == [False, True]:
+            await _answered(copy_unsealed(self._client, head))
+
+    async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
+        if not (frame.waits_for_spare if is_own else self.must_wait_for(frame)):
+            return
+        client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
+        anchor = asyncio.create_task(get_start(client, names.ANCHOR, _START_BYTES))
+        try:
+            if notice := await _answered(self._claim_spare(key, frame, is_own)):
+                await self._stop_store(frame, etag, is_own, notice)
+                raise Unavailable(
+                    f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
+                    "put back, so `head` may lack saved writes",
+                    advice="Run `bucketlog recover`, which finds them.",
+                )
+            is_prompt = client.env.age_s(shown) <= PROMPT_SPARE_S
+            if isinstance(await anchor, Unknown) and await _answered(self._is_emptied()):
+                raise Unavailable(
+                    f"The objects of {client.bucket.url} have been deleted, all but `head`",
+                    advice="To bring the store back, run `bucketlog recover`.",
+                )
+        finally:
+            await stop(anchor)
+        if not (is_prompt or await _answered(self._is_still_in_log(frame))):
+            raise Unavailable(f"The store may have been recovered without round {frame.round}, whose spare came late")
+        self._confirmed = frame.chain
+
+    async def _claim_spare(self, key: str, frame: Frame, is_absent: bool) -> bytes | None:
+        """None once it is the round's. Otherwise, what `head` should be instead."""
+        client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
+
+        async def attempt() -> bool | Unknown:
+            """False if the spare seems to be another round's."""
+            nonlocal is_absent
+            if not is_absent:
+                if not isinstance(found := await get_start(client, key, _START_BYTES), Unknown):
+                    return frame.chain in found.body
+                if found.is_timeout:
+                    spares.note_outage()
+                    return found
+                if not found.may_be_missing and await _is_listed(client, key, store_id, frame):
+                    return True
+            if isinstance(stored := await spares.put(key, [frame]), Stored):
+                return True
+            was_guessed, is_absent = is_absent, False
+            return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
+
+        is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
+        found = b"" if is_ours else await _read_if_not_own(client, key, store_id, frame)
+        if not found or is_end_mark(found):
+            return found or None
+        return stop_notice(frame.round, f"({frame.chain.hex()}) had a rival")
+
+    async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> None:
+        """Readers would take that `head` for the log."""
+        client = self._client
+        logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
+        with suppress(Unavailable):  # the next writer tries again
+            if not is_own:  # an older release may have reported that round
+                key = names.new_object("heads", frame.position(self._replica.store_id), client.env.random)
+                found = await client.until_answered(Action.READ, "read head", lambda: client.get(names.HEAD))
+                if found.etag != etag:
+                    return
+                await client.create(key, found.body)
+            await client.swap(names.HEAD, notice, etag)
+
+    async def _is_emptied(self) -> bool:
+        return await is_emptied(self._client, self._replica.known.head or await self._current_head())
+
+    async def _is_still_in_log(self, frame: Frame) -> bool:
+        if isinstance(reply := await get_start(self._client, names.HEAD, HEADER_ROOM), Fetched):
+            with suppress(Corrupt):
+                if HeadBytes(reply.body).header.position.chain == frame.chain:
+                    return True
+        head = await self._current_head()
+        return await self._replica.catch_up.is_proven_prefix(frame.position(self._replica.store_id), head)
+
+    async def _current_head(self) -> Head:
+        """Wherever the store has moved to."""
+        try:
+            async with self._client.env.timeout(self._client.patience_s, unless=self._client.headway().was_made):
+                return await self._whole_head()
+        except TimeoutError:
+            raise self._client.unavailable("read head") from None
+
+
+async def _answered(work: Awaitable[T]) -> T:
+    try:
+        return await work
+    except Unavailable as error:
+        raise Unconfirmed(error.problem, advice=error.advice) from error
+
+
+async def _is_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
+    """MinIO fails every read of an object that has rotted, but still lists its ETag."""
+    entry = await client.look_up(key)
+    return isinstance(entry, Listed) and is_etag_of(encode_segment(key, store_id, [frame])[1], entry.etag)
+
+
+async def _read_if_not_own(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes:
+    """A spare that has rotted, or has just been collected, must not stop the log."""
+
+    def judge(data: bytes) -> bytes:
+        if is_end_mark(data):
+            return data
+        theirs = decode_frames(unwrap(Kind.SEGMENT, store_id, data))[0]
+        return data if theirs.previous == frame.previous and theirs.chain != frame.chain else b""
+
+    with suppress(DamagedObject, Missing):
+        return await client.read(key, judge)
+    return b""
+
+
+async def rival_of_last(client: BucketClient, head: Head) -> bytes:
+    """The other round or the end mark that has the name of its last round's spare; empty if none. It only reads."""
+    if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
+        return b""
+    key, store_id = _spare_of(head, frame), head.position.store_id
+    return (
+        b"" if await _is_listed(client, key, store_id, frame) else await _read_if_not_own(client, key, store_id, frame)
+    )
+
+
+async def is_emptied(client: BucketClient, head: Head) -> bool:
+    """Whether the store needs more than that `head`, and has lost it, and its anchor too."""
+    needed = head.index.snapshots[-1].key or next((segment.key for segment in head.index.segments), "")
+    return bool(needed) and not (await client.listed(needed) or await client.listed(names.ANCHOR))
+
+
+async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
+    """No spare follows a place's last round, so that `head` could be put back and take writes. This takes the name."""
+    with suppress(Unavailable):
+        await client.swap(names.spare_after(last), mark, CREATE)
+
+
+def spares_of_unsealed(head: Head) -> set[str]:
+    """Those that show up a rival of a round which no segment has yet."""
+    return {_spare_of(head, frame) for frame in head.unsealed()}
+
+
+def _spare_of(head: Head, frame: Frame) -> str:
+    return names.spare(_lineage_before(head, frame), frame.round, frame.previous)
+
+
+def _lineage_before(head: Head, frame: Frame) -> bytes:
+    """A rewind's round has a new lineage, which a rival of it would not."""
+    forks = (lineage.fork for lineage in head.index.lineages if lineage.id == frame.lineage)
+    return next((fork.lineage for fork in forks if fork and fork.round == frame.round - 1), frame.lineage)

@@ -1,0 +1,44 @@
+"""A versioned bucket still holds the `head` that was deleted or overwritten, with rounds that may have no spare."""
+
+from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.client import Action, BucketClient, garbled
+from bucketlog.bucket.interface import Unknown, Version
+from bucketlog.checkout import read_collected_rounds
+from bucketlog.errors import Corrupt
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, kind_of
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.resets.standing import sound_head
+
+
+async def last_replaced_head(client: BucketClient, store_id: bytes, history_round: int) -> bytes:
+    """The newest old version that is sound, if it is this store's and no collection has passed it. Otherwise empty.
+
+    Those before it are never read: they add only what the store has erased, or has gone on without.
+    """
+    body, what = b"", f"list the old versions of {client.bucket.url}/head, which takes s3:ListBucketVersions"
+    for version in await client.until_answered(
+        Action.PROBE, what, lambda: client.bucket.old_versions(names.HEAD, timeout_s=client.request_timeout_s)
+    ):
+        if body := await _read(client, version):
+            break
+    if kind_of(body) != Kind.FRONT or (at := HeadBytes(body).header.position).store_id != store_id:
+        return b""
+    return body if at.round > max([history_round, *await read_collected_rounds(client, store_id)]) else b""
+
+
+async def _read(client: BucketClient, version: Version) -> bytes:
+    """Empty if the server's own checksum shows that it is damaged."""
+
+    async def attempt() -> bytes | Unknown:
+        reply = await client.bucket.get_version(names.HEAD, version.id, timeout_s=client.request_timeout_s)
+        if isinstance(reply, Unknown):
+            return reply
+        try:
+            return sound_head(reply.body)
+        except Corrupt as error:
+            is_stored = is_etag_of(reply.body, version.etag)
+            return b"" if is_stored else garbled(names.HEAD, error)
+
+    what = f"read an old version of {client.bucket.url}/head, which takes s3:GetObjectVersion"
+    return await client.until_answered(Action.PROBE, what, attempt)
