@@ -1,6 +1,6 @@
 # again-26: `move` and `recover` take a `head` that ends in a rival round for the log
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of recent fixes, a model.
 
@@ -13,8 +13,7 @@ Fix: Before it closes the old place, a move secures the last round, as a write w
 
 Cost: One more request before the closing swap, on servers other than Amazon S3.
 
-Left: In a checkout that lacks those commits, `recover` still calls the store healthy, and changes nothing, until a write
-or a move has stopped it. No fix was tried, for lack of time.
+Later: `recover` also reads the last round's spare, and calls the store unhealthy if that is a rival.
 
-Test: `test_a_move_does_not_take_a_rival_round_for_the_log`, in `tests/copies/test_head_put_back.py`. For what is left,
-`test_a_head_that_ends_in_a_rival_round_is_not_called_healthy`, in `tests/known_issues/test_open_recovery_refusals.py`.
+Test: `test_a_move_does_not_take_a_rival_round_for_the_log` and `test_a_head_that_ends_in_a_rival_round_is_not_called_healthy`, in
+`tests/copies/test_head_put_back.py`.

@@ -1,6 +1,6 @@
 # closer-02: on MinIO, a last spare whose metadata is damaged stops writes and `move`
 
-State: open
+State: not a bug
 
 Found by: a tester, a model.
 
@@ -10,7 +10,9 @@ Showed: With that object's `xl.meta` zeroed, MinIO neither lists it nor lets it 
 Cause: A write must see that the last round owns its spare, and since the fix to again-26 so must a move. A spare whose data has
 rotted is still known by its listed ETag. This one gives no evidence.
 
-Fix: None was tried. Going on would take a failed read for the truth: that object may be a rival round with saved writes, which
-is how again-26 lost them.
+Fix: None exists, so the refusal is now in the [manual](../docs/operations.md#recover). Take two stores, in one of which that
+object is the last round's own spare, and in the other a rival with saved writes, as in again-26. The server answers every
+request alike in both. Going on in the first therefore loses those writes in the second, and so does stopping the store for a
+recovery, which could not read it either. `recover` now fails on that read too, and no longer calls the store healthy.
 
-Test: `test_a_spare_that_the_server_cannot_read_or_list_stops_no_write`, expected to fail.
+Test: `test_a_spare_that_the_server_cannot_read_or_list_stops_writes_since_it_may_be_a_rival`, in `tests/copies/test_late_spares.py`.

@@ -1,6 +1,6 @@
 # closer-04: an interrupted, forced recovery stops the store that a move to another server then opens
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -11,6 +11,6 @@ not have this.
 Cause: What is left of [again-21](bug-again-21-end-mark-stops-a-finished-move.md). The recovery cannot read the forwarding
 address at the old server, so its end mark takes the name of the spare of the move's opening round.
 
-Fix: None was tried, for want of time to test one. The fix to vault-10, which brought it, stays: that bug lost a saved write.
+Fix: A [time bound](waiting-for-spares.md#a-time-bound-in-place-of-the-mark) replaced the mark before a recovery's swap.
 
-Test: `test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens`, expected to fail.
+Test: `test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens`, in `tests/copies/test_late_spares.py`.

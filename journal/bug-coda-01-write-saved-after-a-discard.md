@@ -1,6 +1,6 @@
 # coda-01: a late write is called saved after `recover --discard` did without its end mark
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,7 +9,9 @@ throttling ended, a writer printed "Saved", and its record was missing. 0.2.2 ha
 
 Cause: What is left of vault-10. Nothing shuts out that round's spare.
 
-Fix: Refusing without a mark closed this, but left a store with a damaged spare beyond recovery (closer-01). Looking for the
-spare first narrowed it (seal-01). Refusing only when the error is throttling or silence was not tried, for want of time.
+Fix: A [time bound](waiting-for-spares.md#a-time-bound-in-place-of-the-mark) replaced the mark, so nothing has to be stored. Refusing
+without a mark had left a store with a damaged spare beyond recovery (closer-01), and looking for the spare first only narrowed
+it (seal-01).
 
-Test: `test_a_write_is_not_called_saved_after_a_recovery_that_did_without_its_end_mark`, expected to fail.
+Test: `test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_end_mark`, and the sweep beside it in
+`tests/copies/test_late_spares.py`.

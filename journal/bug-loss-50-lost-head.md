@@ -1,6 +1,6 @@
 # loss-50: lost head
 
-State: partly fixed
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -13,7 +13,7 @@ every release's `recover` finds it. Except on Amazon S3 the write waits for that
 upload starts as the swap is answered, a closing process waits up to 5 s for it, and the next writer includes what an
 earlier one missed.
 
-Still open: on Amazon S3, a writer that is killed or cut off before that request succeeds, as the workers of
+Left by that: on Amazon S3, a writer that is killed or cut off before that request succeeds, as the workers of
 `with multiprocessing.Pool()` are, or that ends with an async database still open, or while that request fails for over
 5 s, if `head` and every checkout with the round are then lost before the next write.
 `recover` says that writes after its commit are missing.
@@ -38,5 +38,7 @@ of `head` alone, `recover` now sees more of what it would leave out, and so asks
 Later: Testers found gaps in this fix: spares-01, spares-04, tally-01, tally-02, tally-04, owed-03, scribe-02 and
 scribe-04.
 
-Test: `tests/replica/test_spares.py`. The rest is `test_a_write_outlives_head_and_a_writer_that_is_killed_at_once`, in
-`tests/known_issues/`, expected to fail.
+Closed: Any store can now [choose to wait](waiting-for-spares.md), and in a versioned bucket `recover` reads the `head` that was
+lost. With neither, [no fix can exist](waiting-for-spares.md#what-no-rule-can-do), and the guarantees say so.
+
+Test: `tests/replica/test_spares.py` and `tests/resets/test_old_heads.py`.
