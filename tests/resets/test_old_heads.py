@@ -12,7 +12,7 @@ import bucketlog
 from bucketlog import Unavailable
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Unknown
-from bucketlog.bucket.versions import read_old_versions
+from bucketlog.bucket.versions import read_versions
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -111,12 +111,12 @@ async def test_the_versions_of_an_earlier_store_at_the_prefix_are_passed_over(wo
     ],
 )
 def test_only_a_whole_listing_shows_that_there_is_no_version(body, is_answer):
-    found = read_old_versions(Reply(200, {}, body, 0, 0), "p/head")
-    assert found == [] if is_answer else isinstance(found, Unknown)
+    found = read_versions(Reply(200, {}, body, 0, 0), "p/head")
+    assert found == ([], {}) if is_answer else isinstance(found, Unknown)
 
 
 @pytest.mark.parametrize("server", ["store", "minio"])
-def test_a_real_server_gives_back_a_deleted_head(request, server, tmp_path):
+def test_a_real_server_gives_back_a_deleted_head(request, server, tmp_path, monkeypatch):
     s3, name = s3_client(request.getfixturevalue(server).environ()), uuid.uuid4().hex
     s3.create_bucket(Bucket=name)
     s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
@@ -125,8 +125,11 @@ def test_a_real_server_gives_back_a_deleted_head(request, server, tmp_path):
     with bucketlog.open(tmp_path / "a") as db:
         db.put("k", 1)
     for entry in s3.list_objects_v2(Bucket=name)["Contents"]:
-        if "/segments/" in entry["Key"] or entry["Key"].endswith("/head"):
+        if "/segments/" in entry["Key"]:
             s3.delete_object(Bucket=name, Key=entry["Key"])
+    for _ in range(2):
+        s3.delete_object(Bucket=name, Key="a+b/head")
+    monkeypatch.setattr("bucketlog.bucket.s3._VERSIONS_A_PAGE", 1)  # so the first has only a delete marker
     assert bucketlog.recover(tmp_path / "b").salvaged_commits == 1
     with bucketlog.open(tmp_path / "b") as db:
         assert db.get("k").value == 1

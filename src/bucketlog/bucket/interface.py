@@ -123,7 +123,7 @@ class Bucket(Protocol):
         """Read the object, or up to `length` bytes of it from `start`."""
 
     async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
-        """One page of those that were replaced or deleted, newest first. Empty if the bucket keeps none."""
+        """The first page that has any which were replaced or deleted, newest first. Empty if the bucket keeps none."""
 
     async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown: ...
 

@@ -58,6 +58,7 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
+_VERSIONS_A_PAGE = 1000
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
 
@@ -150,16 +151,22 @@ class S3Bucket:
         return answer
 
     async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
-        from bucketlog.bucket.versions import read_old_versions
+        from bucketlog.bucket.versions import read_versions
 
         query = {"encoding-type": "url", "prefix": self.location.prefix + key, "versions": ""}
-        read = partial(read_old_versions, whole_key=query["prefix"])
-        if not isinstance(found := await self._request("GET", None, query, {}, b"", timeout_s, read), Unknown):
-            return found
-        if found.hint is Hint.DENIED:  # which says nothing, but a bucket that was never versioned has no status
-            setting = await self.configuration("versioning", "VersioningConfiguration", timeout_s=timeout_s)
-            return found if isinstance(setting, Unknown) or setting.findtext("Status") else []
-        return [] if found.code == "NotImplemented" else found
+        query["max-keys"] = str(_VERSIONS_A_PAGE)
+        read = partial(read_versions, whole_key=query["prefix"])
+        while not isinstance(page := await self._request("GET", None, query, {}, b"", timeout_s, read), Unknown):
+            if page.old or not page.markers:
+                return page.old
+            if query == (query := query | page.markers):
+                return Unknown(Hint.FAILED, "the listing does not advance")
+        if page.hint is not Hint.DENIED and page.code != "NotImplemented":
+            return page
+        setting = await self.configuration("versioning", "VersioningConfiguration", timeout_s=timeout_s)
+        if isinstance(setting, Unknown):
+            return [] if setting.code == page.code == "NotImplemented" else page
+        return page if setting.findtext("Status") else []  # only a bucket that was never versioned has none
 
     async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown:
         read = partial(replies.read_get, unless_etag=None, start=0, length=None)

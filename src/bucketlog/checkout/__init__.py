@@ -16,7 +16,7 @@ from bucketlog.replica.confirmation import rival_of_last as rival_of_last
 from bucketlog.replica.confirmation import spares_of_unsealed as spares_of_unsealed
 from bucketlog.replica.departures import note_departure as note_departure
 from bucketlog.replica.departures import places_before as places_before
-from bucketlog.replica.late_uploads import copy_unsealed as copy_unsealed
+from bucketlog.replica.late_uploads import spare_unsealed as spare_unsealed
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.replica.residence import anchored_at as anchored_at
 from bucketlog.replica.residence import cloned_from as cloned_from

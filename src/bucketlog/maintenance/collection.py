@@ -19,10 +19,10 @@ from bucketlog.checkout import (
     Checkout,
     Fence,
     Stretch,
-    copy_unsealed,
     extend_trail,
     naming_writes,
     read_manifest,
+    spare_unsealed,
     spares_of_unsealed,
 )
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
@@ -200,7 +200,7 @@ class _Collector:
         """Some of it may be the only spares of rounds that are not sealed yet, so those are first stored again."""
         keys, sealed_through = [entry.key for entry in garbage], head.index.sealed_through
         if head.unsealed() and any("/segments/" in key and (names.round_of(key) or 0) > sealed_through for key in keys):
-            await copy_unsealed(self._client, head)
+            await spare_unsealed(self._client, head)
         await self._client.delete(keys)
 
     async def _change_history(self, is_asked_for: bool) -> None:

@@ -30,7 +30,7 @@ from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.replica.late_uploads import copy_unsealed, get_start
+from bucketlog.replica.late_uploads import get_start, spare_unsealed
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import stop
 
@@ -74,7 +74,7 @@ class Confirmer:
         """If the store has just begun to wait, earlier rounds may lack spares, and later ones are useless without."""
         await self.confirm_last(head)
         if [frame.waits_for_spare for frame in head.unsealed()[-2:]] == [False, True]:
-            await _answered(copy_unsealed(self._client, head))
+            await _answered(spare_unsealed(self._client, head))
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
         if not (frame.waits_for_spare if is_own else self.must_wait_for(frame)):

@@ -25,9 +25,14 @@ async def get_start(client: BucketClient, key: str, length: int) -> Fetched | Un
     return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
 
-async def copy_unsealed(client: BucketClient, head: Head) -> SegmentRef | None:
+async def spare_unsealed(client: BucketClient, head: Head) -> None:
+    """One spare of them all. It is named for the chain's second half, since its maker's may hold fewer rounds."""
+    at = head.position
+    await copy_unsealed(client, head, names.spare(at.lineage, at.round, at.chain[8:]))
+
+
+async def copy_unsealed(client: BucketClient, head: Head, key: str) -> SegmentRef | None:
     """Store the rounds that no segment has yet as a new one. None if an erasure has overtaken it."""
-    key = names.new_object("segments", head.position, client.env.random)
     segment, data = encode_segment(key, head.position.store_id, frames := head.unsealed())
     await client.create(key, data)
     return None if await take_back_if_erased(client, key, frames) else segment

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Unavailable
+from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.segments import SegmentRef
@@ -42,8 +43,7 @@ class Sealer:
         await stop(self._upload)
 
     async def _seal(self, head: Head) -> SegmentRef | None:
+        self.last_key = names.new_object("segments", head.position, self._client.env.random)
         with suppress(Unavailable):
-            if segment := await copy_unsealed(self._client, head):
-                self.last_key = segment.key
-                return segment
+            return await copy_unsealed(self._client, head, self.last_key)
         return None
