@@ -302,3 +302,40 @@ async def test_a_rewind_stops_the_steps(monkeypatch, moment):
         assert await values(b) == imported
         await a.revert(mistake, skip_changed=True)
         assert await values(b) == {}
+
+
+@pytest.mark.parametrize("newer", [{"a": 0, "z": 1}, {"a": 0, "z": "x" * 3000}, {"a": 0}])
+@pytest.mark.parametrize("is_sealed", [False, True])
+@virtual
+async def test_commits_are_reverted_newest_first_though_the_newer_repeated_a_value(newer, is_sealed):
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        await db.commit(put={"a": 10, "z": "y" * 3000})
+        mistake, failed_fix = await db.commit(put={"a": 0}), await db.commit(put=newer)
+        await fill(db, 40 * is_sealed)
+        await db.revert(failed_fix.commit)
+        assert (await db.get("a")).version == failed_fix.commit
+        await fill(db, 40 * is_sealed)
+        await db.keep_up()
+        await db.revert(mistake.commit)
+        assert [(await db.get(key)).value for key in "az"] == [10, "y" * 3000]
+
+
+@pytest.mark.parametrize("seed", range(12))
+@virtual
+async def test_a_repeated_value_stands_until_its_own_commit_is_reverted(seed):
+    """Every commit writes `k` as it is, and changes a key of its own. The model names the write to `k` that stands."""
+    with World(tuning=ON_REQUEST) as world:
+        db, random = (await world.start("a")).db, Random(seed)
+        await db.put("k", 1)
+        sources, setters = [0, 1], set()
+        while (commit := len(sources)) < 30:
+            if commit == 2 or random.random() < 0.2:
+                await db.commit(put={"k": 1, f"own/{commit}": 1})
+                sources.append(commit)
+                setters.add(commit)
+            elif (await db.revert(past := random.randrange(max(2, commit - 4), commit), skip_changed=True)).commit:
+                is_undone = past in setters and sources[past] == sources[-1]
+                sources.append(sources[past - 1] if is_undone else sources[-1])
+                setters |= {commit} if is_undone else set()
+            assert (await db.revert(1, skip_changed=True, dry_run=True)).deleted == (sources[-1] == 1)

@@ -34,7 +34,7 @@ class _Plan(NamedTuple):
 
 class _Tally:
     def __init__(self) -> None:
-        self.restored = self.deleted = 0
+        self.restored = self.deleted = self.keys = 0
         self.changed: list[str] = []
 
     def add(self, plan: _Plan) -> None:
@@ -53,6 +53,7 @@ class Revert:
         self._checkout = checkout
         self._archive = Archive(checkout)
         self._commit = commit
+        self._marker = REVERTS + b"%d" % commit
         self._skip_changed = skip_changed
         self._message = message or f"revert commit {commit}"
         self._fences = fences
@@ -70,8 +71,11 @@ class Revert:
             tally, only = await self._check()
             jobs = submitted_in(await self._system_changes())
             if not dry_run:
-                self._is_in_steps = only is None
-                await self._write(*only) if only else await self._write_all()
+                if tally.keys and not (tally.restored or tally.deleted or tally.changed):
+                    await self._write_marker()
+                else:
+                    self._is_in_steps = only is None
+                    await self._write(*only) if only else await self._write_all()
                 tally = self._done
         except Error as error:
             if self._is_in_steps and isinstance(error, OutcomeUnknown):  # whose id would settle only one of them
@@ -105,9 +109,15 @@ class Revert:
         async with aclosing(differences(self._archive, self._commit, Wanted())) as batches:
             async for batch in batches:
                 tally.add(plan := await self._first_plan(batch))
+                tally.keys += len(batch.keys)
                 only = (batch, plan) if (count := count + 1) == 1 else None
         self._require_unchanged(tally.changed)
         return tally, only
+
+    async def _write_marker(self) -> None:
+        """For a commit that changed no value. Its writes would otherwise keep earlier commits from being reverted."""
+        request = Request(Writes([self._marker], [None]), message=self._message)
+        self._saved.append(await self._checkout.commit(request, self._fences))
 
     async def _write_all(self) -> None:
         async with aclosing(differences(self._archive, self._commit, Wanted())) as batches:
@@ -187,7 +197,7 @@ class Revert:
             else:
                 changed.append(key)
                 rivals += version > since
-        writes.keys.append(REVERTS + b"%d" % self._commit)
+        writes.keys.append(self._marker)
         writes.values.append(None)
         request = Request(writes, expect, message=self._message, lineage=view.position.lineage)
         absent = frozenset(key for key, version in expect if not version)
