@@ -3,7 +3,7 @@
 import pytest
 from upkeep_helpers import cut_off_after_a_swap
 
-from bucketlog import OutcomeUnknown, Unfinished, write_ids
+from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished, write_ids
 from bucketlog.jobs import manage
 from bucketlog_lab.simulation import virtual
 
@@ -19,3 +19,21 @@ async def test_an_unknown_batch_is_not_taken_for_the_whole_change(world, monkeyp
     assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
     await db.jobs.cancel_many(name="job")
     assert {(await db.jobs.show(str(n))).state for n in range(jobs)} == {"cancelled"}
+
+
+@pytest.mark.parametrize("kind", [DiskError, Diverged, NotLive, Unavailable])
+@pytest.mark.parametrize(("jobs", "message"), [(5, "changed 3 jobs, and then stopped"), (3, "changed all 3 jobs")])
+@virtual
+async def test_no_error_after_a_saved_batch_says_that_nothing_was_written(world, monkeypatch, kind, jobs, message):
+    monkeypatch.setattr(manage, "_BATCH_JOBS", 3)
+    db = (await world.start("director")).db
+    submitted = await db.commit(submit=[{"name": "job", "id": str(n)} for n in range(jobs)])
+
+    async def read_until_a_batch_is_saved(*arguments, read=manage.read_whole_ledger):
+        if db.position.commit > submitted.commit:
+            raise kind("Nothing was written.")
+        return await read(*arguments)
+
+    monkeypatch.setattr(manage, "read_whole_ledger", read_until_a_batch_is_saved)
+    with pytest.raises(Unfinished, match=message):
+        await db.jobs.cancel_many(name="job")

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, LocalView
-from bucketlog.errors import Conflict, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.holds import HoldsEdit
 from bucketlog.jobs.ledger import JobEntry
@@ -129,7 +129,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
                 await checkout.commit(request, ambient_fences(checkout))
         except Conflict:
             size = max(1, size // 2)  # runners are taking these very jobs
-        except (Unavailable, LeaseLost, OutcomeUnknown) as error:
+        except Error as error:
             in_doubt = len(batch) if isinstance(error, OutcomeUnknown) else 0
             if not (changed or (in_doubt and size < len(left))):
                 raise
@@ -143,7 +143,15 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
         survey = Survey(view, now := clock.time())
         return [survey.explained(entry.show(now)) for id in changed if (entry := ledger.load(view, id))]
 
-    return await read_whole_ledger(checkout, shown, None)
+    try:
+        return await read_whole_ledger(checkout, shown, None)
+    except Error as error:  # whose kind would say that nothing was written
+        if dry_run or not changed:
+            raise
+        raise Unfinished(
+            f"It changed all {len(changed):,} jobs, but could not read them back ({type(error).__name__}). "
+            "`bucketlog job list` shows them."
+        ) from error
 
 
 def _in_order(view: LocalView, change: JobEdit, selection: Selection, now: float) -> list[JobEntry]:

@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 from bucketlog.bucket.client import Missing
-from bucketlog.checkout import Checkout, Fence, read_manifest
-from bucketlog.errors import Conflict, Corrupt, HistoryGone
+from bucketlog.checkout import Checkout, Fence, as_errand, read_manifest
+from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.protocol.head import Head
@@ -28,6 +28,15 @@ async def is_outdated(checkout: Checkout, head: Head, snapshot: SnapshotRef) -> 
         return (await Archive(checkout, head, keeps=False).round_of(commit)).change_count > 0
     except (Missing, Corrupt, HistoryGone):
         return True
+
+
+async def _make_a_round(checkout: Checkout, fences: Sequence[Fence]) -> None:
+    """Only a later round can hold a second snapshot of the same commit. Its id must not pass for the snapshot's."""
+    try:
+        with as_errand():
+            await checkout.commit(Request(edit=Configure()), fences)
+    except OutcomeUnknown as error:
+        raise Unavailable(f"The snapshot was not published{checkout.client.reason()}. Try again.") from error
 
 
 async def take_snapshot(
@@ -63,6 +72,6 @@ async def take_snapshot(
                 await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
                 return report(view.position, view.position.commit, uploaded.manifest)
         except Conflict:  # overtaken by another snapshot, a reset or a collection
-            if full:  # only a later round can hold a second snapshot of the same commit
-                await checkout.commit(Request(edit=Configure()), fences)
+            if full:
+                await _make_a_round(checkout, fences)
     raise Conflict("Other upkeep, or damage to the local copy, kept spoiling the snapshot. Run `bucketlog verify`.")
