@@ -547,7 +547,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
 | [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
 | [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | open |
-| [reader-06](bug-reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | open |
+| [reader-06](bug-reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | fixed |
 | [scribe-01](bug-scribe-01-gc-step-taken-for-all.md) | `gc`, `job delete` and `leases --break` pass one step off as the whole call | fixed |
 | [scribe-03](bug-scribe-03-revert-goes-through-a-rewind.md) | a revert of several commits goes on through a rewind | fixed |
 | [scribe-06](bug-scribe-06-write-ids-empty-for-unfinished.md) | `write_ids` is empty for an `Unfinished` | fixed |
@@ -598,3 +598,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |
 | [slots-01](bug-slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |
 | [tables-01](bug-tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |
+| [partway-01](bug-partway-01-error-after-a-saved-batch.md) | after a saved batch, `cancel_many` raises an error that says nothing was written | fixed |
+| [partway-02](bug-partway-02-empty-round-passes-for-a-snapshot.md) | `snapshot --full` can end unknown with the id of an empty round | fixed |

@@ -64,11 +64,10 @@ The last testers left these, all untried:
 - The pause after "cannot start" doubles for each slot.
 - Seen by hand, once each: the blocking `transact` raises `RuntimeError` for an async function while a loop runs; `AWS_SECURITY_TOKEN` is ignored.
 - A revert that c3467f6 made may not count as undoing its commit. A relative `AWS_CONFIG_FILE` may be lost at a `chdir`.
-- From the code: after a conflict, `snapshot --full` makes an empty round, whose `OutcomeUnknown` would settle as saved.
 - A script that exits right after `db.work` can lose an unclosed file's buffer, perhaps through the stand-in's daemon thread.
 - A claim that lands just before its deadline gets no protection as a late claim.
 - The stand-in's `_keep_jobs` uses the grants that it read before its wait, which lasts up to a quarter of the TTL.
-- `cancel_many` may let `DiskError` or `NotLive` out after a saved batch. `write_ids` keeps only a call's last 16 writes.
+- `write_ids` keeps only a call's last 16 writes.
 - `upgrade` gives no spares to the unsealed rounds of an older release, so a `head` that is lost just then takes them along.
 - Seen on real processes, at exit: closing an async database in a `__del__` crashed Python 3.13 in 5 runs of 8, probably by a fault of
   its own; `bucketlog.open()` in a `__del__` hangs; a daemon thread that keeps writing delays the end by 5 s if spares are slow.

@@ -6,7 +6,7 @@ from copies.places import FAR, HOME, start_at
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
 
-from bucketlog import Conflict, Diverged, Error
+from bucketlog import Diverged, Error
 from bucketlog_lab.simulation import virtual
 
 
@@ -34,15 +34,3 @@ async def test_an_older_copy_at_another_server_leaves_offline_reads_working(worl
     world.bucket.inject("outage")
     with expect_no(Diverged):
         await (await world.start("a", max_staleness=None, follow=False)).db.get("k")
-
-
-@open_bug("reader-06")
-@virtual
-async def test_commits_are_reverted_newest_first_though_the_newer_repeated_a_value(world):
-    db = (await world.start("a")).db
-    await db.commit(put={"a": 10, "b": 20})
-    mistake, failed_fix = await db.commit(put={"a": 0, "b": 0}), await db.commit(put={"a": 0, "b": 1})
-    await db.revert(failed_fix.commit)
-    with expect_no(Conflict, "have been changed since"):
-        await db.revert(mistake.commit)
-    assert [record.value async for record in db.scan()] == [10, 20]
