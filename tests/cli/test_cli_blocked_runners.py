@@ -2,8 +2,6 @@
 
 import os
 import signal
-import socket
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -13,10 +11,9 @@ from namespaces import in_namespaces
 from shell import PATIENCE_S, until
 from test_cli_runners import define, outcomes, script
 
-from bucketlog.jobs.stand_in import _WAITING
 from bucketlog_lab.store import Fault
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a stand-in only on Linux")
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
 
 # Its job reads a named pipe, in one call.
 RUNNER = """
@@ -111,38 +108,10 @@ async def main():
 
 asyncio.run(main())
 """
-# Its job `writer` blocks the loop with writes, while `locker` holds a lock.
-WRITING_LOOP = """
-import asyncio
-import bucketlog
-
-async def main():
-    async with bucketlog.aio.open() as db:
-        async def writer(job):
-            with bucketlog.open() as blocking:
-                while True:
-                    blocking.put("k", 1)
-                    open("started", "w").close()
-
-        async def locker(job):
-            async with db.lease("x", ttl=3):
-                await db.jobs.submit("writer", "writer")
-                await asyncio.sleep(600)
-
-        jobs = {"writer": bucketlog.JobDefinition(function=writer, timeout=25, retries=1), "locker": locker}
-        await db.work(jobs, ttl=3, concurrency=2)
-
-asyncio.run(main())
-"""
-# Its loop runs late, and each renewal is slow but in time.
+# Its loop runs late.
 SLOW_RUNNER = """
 import asyncio, time
 import bucketlog
-from bucketlog.leases.heartbeat import Heartbeat
-
-async def renew_slowly(*arguments, renew=Heartbeat.renew):
-    await asyncio.sleep(7)
-    return await renew(*arguments)
 
 async def task(job):
     for _ in range(55):
@@ -153,25 +122,6 @@ async def main():
     async with bucketlog.aio.open() as db:
         await db.work({"task": task}, ttl=24, max_jobs=1)
 
-Heartbeat.renew = renew_slowly
-asyncio.run(main())
-"""
-# It renews and regains nothing, but is not silent, as between calls that keep the GIL.
-STARVED_RUNNER = """
-import asyncio, contextlib, sys, time
-import bucketlog
-from bucketlog.leases.heartbeat import Heartbeat
-
-async def main():
-    async with bucketlog.aio.open() as db:
-        async def task(job):
-            async with db.lease("x", ttl=32) if sys.argv[1:] else contextlib.nullcontext():
-                open("started", "w").close()
-                time.sleep(600)
-
-        await db.work({"task": task}, ttl=48)
-
-Heartbeat.renew = lambda *_: asyncio.sleep(600)
 asyncio.run(main())
 """
 # A thread that is no job keeps the GIL.
@@ -185,16 +135,6 @@ def task(job):
 
 with bucketlog.open() as db:
     db.work({"task": bucketlog.JobDefinition(function=task, timeout=10)}, ttl=4)
-"""
-WITHOUT_SETSID = """
-import os
-
-def posix_spawn(*arguments, setsid=False, spawn=os.posix_spawn, **options):
-    if setsid:
-        raise NotImplementedError("posix_spawn: setsid unavailable on this platform")
-    return spawn(*arguments, **options)
-
-os.posix_spawn = posix_spawn
 """
 # It adopts orphans, as a container's first process does.
 BRIEF_RUNNER = """
@@ -233,28 +173,28 @@ def unblock(cli):
     (cli.folder / "gate").write_text("x")
 
 
-def stand_ins(cli):
+def renewers(cli):
     def words(process):
         try:
             return (process / "cmdline").read_bytes() if (process / "cwd").samefile(cli.folder) else b""
         except OSError:
             return b""
 
-    return [process for process in Path("/proc").glob("[0-9]*") if b"api.stand_in" in words(process)]
+    return [process for process in Path("/proc").glob("[0-9]*") if b"renewer.serving" in words(process)]
 
 
-@pytest.mark.parametrize("prelude", ["", WITHOUT_SETSID], ids=["plain", "as on conda"])
+@pytest.mark.parametrize("prelude", ["", "import os; del os.memfd_create"], ids=["plain", "as on conda"])
 def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate, prelude):
     runner = start_blocked(cli, teammate, "keeps_the_gil", prelude=prelude)
     assert teammate.jobs.wait("one", 25).state == "running"  # a takeover would have come by then
     unblock(cli)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
-    assert (starts(cli), teammate.get("total").value, len(stand_ins(cli))) == (["blocking"], 1, 1)
+    assert (starts(cli), teammate.get("total").value, len(renewers(cli))) == (["blocking"], 1, 2)  # one for each
     runner.kill()
-    until(lambda: not stand_ins(cli))
+    until(lambda: len(renewers(cli)) == 1)
 
 
-def test_a_runner_has_a_stand_in_where_proc_shows_another_namespaces_ids(cli, teammate):
+def test_a_runner_has_a_renewer_where_proc_shows_another_namespaces_ids(cli, teammate):
     start_blocked(cli, teammate, "keeps_the_gil", before=in_namespaces("--pid", "--kill-child"))
     assert teammate.jobs.wait("one", 25).state == "running"  # a takeover would have come by then
     unblock(cli)
@@ -262,7 +202,7 @@ def test_a_runner_has_a_stand_in_where_proc_shows_another_namespaces_ids(cli, te
 
 
 @pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])
-def test_a_stand_in_keeps_no_job_for_a_runner_that_is_paused_or_dead(cli, teammate, number):
+def test_a_renewer_keeps_no_job_for_a_runner_that_is_paused_or_dead(cli, teammate, number):
     start_blocked(cli, teammate, "keeps_the_gil").send_signal(number)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
 
@@ -270,7 +210,11 @@ def test_a_stand_in_keeps_no_job_for_a_runner_that_is_paused_or_dead(cli, teamma
 def test_a_job_that_keeps_the_gil_can_be_cancelled(cli, teammate):
     start_blocked(cli, teammate, "keeps_the_gil")
     teammate.jobs.cancel("one")
-    until(lambda: outcomes(teammate.jobs.show("one")) == ["lost"])
+    teammate.jobs.submit("other", "behind")
+    assert teammate.jobs.wait("behind", PATIENCE_S).state == "done"
+    unblock(cli)
+    until(lambda: outcomes(teammate.jobs.show("one")) == ["cancelled"])
+    assert starts(cli) == ["blocking"] and not teammate.get("total").exists
 
 
 def test_a_job_that_is_cancelled_as_it_keeps_the_gil_keeps_its_turn_under_a_limit(cli, teammate):
@@ -318,8 +262,8 @@ def test_of_several_jobs_only_the_one_that_blocks_the_loop_is_timed_out(cli, tea
     assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
 
 
-def lapse_leases(store, ttl_s):
-    store.set_faults([Fault("outage")])
+def lapse_leases(store, ttl_s, client=None):
+    store.set_faults([Fault("outage", client=client)])
     time.sleep(ttl_s + 1)
     store.clear_faults()
 
@@ -328,25 +272,6 @@ def test_a_sole_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_
     start_blocked(cli, teammate, "blocks_the_loop", timeout_s=8)
     lapse_leases(store, ttl_s=6)
     assert outcomes(teammate.jobs.wait("one", 45)) == ["timeout"]  # before ten TTLs are up
-
-
-def start_stuck(cli, teammate, store):
-    teammate.jobs.submit("locker", "locker")
-    cli.start(command=[sys.executable, "-c", WRITING_LOOP])
-    until((cli.folder / "started").exists)
-    lapse_leases(store, ttl_s=3)
-
-
-def test_a_job_whose_blocking_write_hangs_its_loop_after_an_outage_is_taken_over(cli, teammate, store):
-    start_stuck(cli, teammate, store)
-    define(cli, writer=script("true"))
-    cli.start("work")
-    assert outcomes(teammate.jobs.wait("writer", PATIENCE_S)) == ["lost", "done"]
-
-
-def test_a_stand_in_lets_go_of_a_lock_along_with_the_job_that_holds_it(cli, teammate, store):
-    start_stuck(cli, teammate, store)
-    cli("lock", "x", "-w", "100", "--", "true")
 
 
 def test_a_job_that_keeps_the_gil_past_its_timeout_times_out_and_its_retry_waits_for_it(cli, teammate):
@@ -367,32 +292,12 @@ def test_a_series_of_calls_that_keep_the_gil_costs_no_job(cli, teammate):
     assert (starts(cli), teammate.get("total").value) == (["blocking"], 1)
 
 
-def test_a_stand_in_leaves_renewals_alone_that_are_slow_but_in_time(cli, teammate):
+def test_renewals_that_are_slow_but_in_time_cost_no_lease(cli, teammate, store, url):
+    store.set_faults([Fault("latency", method="PUT", prefix=f"{url}/leases/", seconds=7)])
     teammate.jobs.submit("task", "one")
     assert cli.start(command=[sys.executable, "-c", SLOW_RUNNER]).wait(PATIENCE_S) == 0
     assert outcomes(teammate.jobs.show("one")) == ["done"]
     assert "resume job one" not in [commit.message for commit in teammate.log(system=True)]
-
-
-def start_starved(cli, teammate, *words):
-    teammate.jobs.submit("task", "one")
-    cli.start(*words, command=[sys.executable, "-c", STARVED_RUNNER])
-    until((cli.folder / "started").exists)
-
-
-def test_a_stand_in_does_not_leave_a_job_to_the_last_seconds_of_its_ttl(cli, teammate, store):
-    start_starved(cli, teammate)
-    define(cli, task=script("touch again"))
-    cli.start("work", env=os.environ | store.environ("spare"))
-    time.sleep(43)
-    store.set_faults([Fault("slow_down", method="PUT", client="test")])
-    time.sleep(25)  # a takeover would have come by then
-    assert not (cli.folder / "again").exists()
-
-
-def test_a_stand_in_keeps_a_jobs_lock_that_would_expire_before_the_job(cli, teammate):
-    start_starved(cli, teammate, "with a lock")
-    cli("lock", "x", "-w", "42", "--", "true", code=5)
 
 
 def test_a_sole_job_is_not_timed_out_for_another_thread_that_keeps_the_gil(cli, teammate):
@@ -421,11 +326,18 @@ def test_a_call_that_keeps_the_gil_beside_another_callable_costs_neither_job(cli
 
 
 @pytest.mark.parametrize("kind", ["callable", "command"])
-def test_the_other_jobs_of_a_runner_that_hangs_with_the_gil_are_taken_over(cli, teammate, kind):
+def test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_other_job_again(cli, teammate, kind):
     start_crowded(cli, teammate, kind, hog_s=600, timeout_s=600)
-    define(cli, small=script("true"))
+    define(cli, hog=script("touch again"), small=script("touch again"))
     cli.start("work")
-    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["lost", "done"]
+    assert teammate.jobs.wait("small", 55).state == "running"
+    assert not (cli.folder / "again").exists()
+
+
+def test_a_timeout_ends_a_callable_whose_runner_hangs_with_the_gil_and_no_job_beside_it(cli, teammate):
+    start_crowded(cli, teammate, "callable", hog_s=600, timeout_s=12)
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["timeout"]
+    assert outcomes(teammate.jobs.show("hog")) == ["running"]
 
 
 def test_a_runner_that_calls_exec_loses_its_job_though_its_fork_lives(cli, teammate):
@@ -436,15 +348,5 @@ def test_a_runner_that_calls_exec_loses_its_job_though_its_fork_lives(cli, teamm
         unblock(cli)
 
 
-def test_a_runner_that_adopts_its_stand_in_leaves_no_zombie(cli, teammate):
+def test_a_runner_that_adopts_its_renewer_leaves_no_zombie(cli, teammate):
     assert cli.start(command=[sys.executable, "-c", BRIEF_RUNNER]).wait(PATIENCE_S) == 0
-
-
-def test_a_stand_in_that_is_dismissed_at_once_loads_nothing():
-    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with ours, theirs:
-        ours.send(b"tick")
-        first_stage = [sys.executable, "-ISc", _WAITING, "/bin/sh", "-c", "exit 7"]
-        assert subprocess.run(first_stage, stdin=theirs).returncode == 7
-        ours.shutdown(socket.SHUT_RDWR)
-        assert subprocess.run(first_stage, stdin=theirs).returncode == 0

@@ -100,7 +100,7 @@ async def test_the_front_of_head_keeps_a_lease_only_if_it_is_of_the_log_that_gra
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
         lease = await take(a)
-        holdings_of(checkout)._judge(lease, replace(checkout.position, **change), None, a.env.moment())
+        holdings_of(checkout)._renewals._judge(lease, replace(checkout.position, **change), None, a.env.moment())
         assert lease.is_lost == bool(change)
 
 

@@ -9,7 +9,6 @@ import asyncio
 import enum
 import itertools
 import math
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
@@ -21,6 +20,7 @@ from msgspec.structs import replace
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
 from bucketlog.jobs import keys, ledger, output, routes, submit
+from bucketlog.jobs.block_watch import Call
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.custody import Custody, OwnJob, RunnerFenced
@@ -33,7 +33,6 @@ from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, Wor
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
 from bucketlog.jobs.result_file import split_result
-from bucketlog.jobs.stand_in import Call
 from bucketlog.jobs.states import Move
 from bucketlog.jobs.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.jobs.transcript import Transcript
@@ -146,7 +145,6 @@ class LiveAttempt:
     async def see_through(self, find_next: NextFinder) -> None:
         """Run the job that it has claimed, and save how that ended."""
         self._find_next = find_next
-        self._runner.executor.stand_in.watch(self._custody)
         try:
             await self._run_and_save()
         except BaseException:
@@ -177,7 +175,7 @@ class LiveAttempt:
 
     def _end(self, _: object = None) -> None:
         self.phase = Phase.ENDED
-        self._runner.executor.stand_in.note_end(self.id)
+        self._runner.executor.block_watch.note_end(self.id)
         self._checkout.changed.notify()
 
     def _interrupt(self, outcome: Outcome) -> None:
@@ -191,7 +189,6 @@ class LiveAttempt:
             self._custody.tenure.end("its job has ended")
 
     def _leave_slot(self) -> None:
-        self._runner.executor.stand_in.forget(self._custody)
         self._end_fences()
         if straggler := self._marking or self._ending.straggler:
             self.phase = Phase.STRAGGLING
@@ -295,14 +292,12 @@ class LiveAttempt:
     async def _keep_leased(self, tenure: Tenure, running: asyncio.Task[None]) -> None:
         """Returns once the code has ended, or is about to. Only unfrozen time under a lease counts to the timeout."""
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
-        excused_s = 0.0
         while True:
-            self.phase, lease, began_at = Phase.RUNNING, tenure.lease, env.now()
-            self._tell_stand_in(left_s)
+            self.phase, lease, began_at = Phase.RUNNING, tenure.lease, self._ending.run_clock.time_at(env.now())
+            self._note_call(lease, left_s)
             await _race(lease.lost(), running, timeout_s=left_s)
-            frozen_s = self._ending.frozen_s - excused_s
-            excused_s += frozen_s
-            left_s -= min(env.now(), lease.deadline.at) - began_at - frozen_s
+            held_until = min(env.now(), lease.deadline.at) if lease.is_lost else env.now()
+            left_s -= self._ending.run_clock.time_at(held_until) - began_at
             if running.done():
                 return
             if left_s <= 0:
@@ -319,11 +314,11 @@ class LiveAttempt:
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
-    def _tell_stand_in(self, left_s: float) -> None:
+    def _note_call(self, lease: HeldLease, left_s: float) -> None:
         job, generation = self._definition, self._custody.claim.first_generation
         if callable(job.function) and not self._stop.is_set():
-            due_at = time.monotonic() + left_s if job.timeout else None
-            self._runner.executor.stand_in.note(Call(self.id, generation, due_at, job.timeout or 0, job.retries))
+            call = Call(self.id, generation, job.timeout or 0, job.retries)
+            self._runner.executor.block_watch.note(call, lease.grant.token, left_s)
 
     async def _outlast_straggler(self) -> None:
         """Keep the job while code that could not be stopped runs on, until a mark will do instead."""

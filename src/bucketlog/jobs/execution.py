@@ -16,12 +16,12 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, InvalidInput
-from bucketlog.job_clock import on_clock
+from bucketlog.job_clock import Winding, on_clock
+from bucketlog.jobs.block_watch import BlockWatch, calling_job
 from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
 from bucketlog.jobs.relay import Echo, Relay
 from bucketlog.jobs.result_file import ResultFile, split_result
-from bucketlog.jobs.stand_in import StandIn, calling_job
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.blocks import Block
@@ -51,7 +51,7 @@ class Ending(Struct):
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
-    frozen_s: float = 0.0  # although its lease was held
+    run_clock: Winding = Winding()  # it stands while its processes are frozen
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
@@ -65,8 +65,8 @@ class Ending(Struct):
         if self.block:
             self.block.settle(was_held)
 
-    def note_frozen(self, seconds: float) -> None:
-        self.frozen_s += seconds
+    def note_thawed(self, now: float, until: float) -> None:
+        self.run_clock = Winding(now - self.run_clock.time_at(now), max(now, until))
 
     def note_raised(self, error: BaseException) -> None:
         self.error = f"It raised {type(error).__name__}."
@@ -81,11 +81,13 @@ class Ending(Struct):
 class Executor:
     """Runs the code of one runner's jobs."""
 
-    def __init__(self, checkout: Checkout, control: WorkControl, stand_in: StandIn, async_in_threads: bool) -> None:
+    def __init__(
+        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool
+    ) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._control = control
-        self.echo, self.stand_in = Echo(), stand_in
+        self.echo, self.block_watch = Echo(), block_watch
         self._async_in_threads = async_in_threads
         self._bystander: subprocess.Popen[bytes] | None = None
 
@@ -128,7 +130,7 @@ class Executor:
             await self.echo.catch_up(stop)
 
     def close(self) -> None:
-        self.stand_in.close()
+        self.block_watch.close()
         self._end_bystander()
 
     def _end_bystander(self) -> None:
@@ -198,7 +200,7 @@ class Executor:
             except (Exception, SystemExit) as error:
                 ending.note_raised(error)
             finally:
-                self.stand_in.note_end(job.id)  # another job may block the loop before this one's end is seen
+                self.block_watch.note_end(job.id)  # another job may block the loop before this one's end is seen
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -231,7 +233,7 @@ class Executor:
             return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
         finally:
             if self._async_in_threads or not inspect.isawaitable(result):
-                self.stand_in.note_end(job.id)
+                self.block_watch.note_end(job.id)
 
     async def _spawn(
         self,
@@ -271,7 +273,7 @@ class Executor:
                 stderr=relay.writing,
                 stop=stop,
                 on_lingering=on_lingering,
-                on_frozen=ending.note_frozen,
+                on_thawed=ending.note_thawed,
             )
             on_lingering()
             return exit

@@ -24,8 +24,9 @@ from bucketlog.errors import (
     NotLive,
     NotRestored,
 )
-from bucketlog.jobs import holds, keys, ledger, limits, output, roll_call, routes, steering
+from bucketlog.jobs import holds, installation, keys, ledger, limits, output, roll_call, routes, steering
 from bucketlog.jobs.attempt import LiveAttempt, Phase, RunnerParts
+from bucketlog.jobs.block_watch import BlockWatch
 from bucketlog.jobs.board import Board
 from bucketlog.jobs.cancel_watch import CancelWatch
 from bucketlog.jobs.chores import Chores, JobChore
@@ -37,13 +38,13 @@ from bucketlog.jobs.matching import ClaimTiming, Offer, is_lookout, may_stay_in_
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.readiness import Readiness
 from bucketlog.jobs.reporter import Reporter
-from bucketlog.jobs.stand_in import StandIn
 from bucketlog.jobs.stragglers import is_marked
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
+from bucketlog.supervisor.renewer.handle import start_renewer
 from bucketlog.tasks import call_on, start_lazily, stop
 from bucketlog.threads import waits_for_threads
 
@@ -94,7 +95,8 @@ async def work(
     reporter = Reporter(checkout, on_event, not async_in_threads)
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
-    executor = Executor(checkout, control, StandIn(checkout, name, ttl_s), async_in_threads)
+    renewer = start_renewer(checkout, lambda: not installation.load().has_changed())
+    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:

@@ -75,15 +75,17 @@ class LeaseDeadline:
     It needs no lock: every value that a race can leave was confirmed by the bucket, and an end is never undone.
     """
 
-    def __init__(self, name: str, timing: Timing, env: Environment) -> None:
+    def __init__(self, name: str, timing: Timing, env: Environment, began_at: Moment | None = None) -> None:
         """Make it before the grant is first sent: a watcher that finds no heartbeat counts from seeing the grant."""
         self._name = name
         self.timing = timing
         self._env = env
         self._loop = asyncio.get_running_loop()
-        self._listeners: list[Callable[[], object]] = []
-        self._ended_by: str | None = None
-        self.began_at = env.moment()
+        self.listeners: list[Callable[[], object]] = []
+        self.refresh: Callable[[], object] = lambda: None  # has it `adopt` what another process has learnt
+        self.on_end: Callable[[], object] = lambda: None  # by `end`, and not by time
+        self.ended_by: str | None = None
+        self.began_at = began_at or env.moment()
         self.renewed_at = self.began_at  # when the newest confirmed bytes were sent
         self.seen_open_at = _PENDING
         self.changed = Signal()
@@ -104,18 +106,20 @@ class LeaseDeadline:
 
     @property
     def is_pending(self) -> bool:
-        return self.seen_open_at is _PENDING
+        return self.seen_open_at == _PENDING
 
     @property
     def has_ended(self) -> bool:
-        if self._ended_by is None and self.left_s <= 0:
+        if self.ended_by is None and self.left_s <= 0:
+            self.refresh()
+        if self.ended_by is None and self.left_s <= 0:
             is_renewed = self._env.age_s(self.renewed_at) < self.timing.ttl_s - self.timing.margin_s
-            self._ended_by = "the log could not be read in time" if is_renewed else TOO_LATE
-        return self._ended_by is not None
+            self.ended_by = "the log could not be read in time" if is_renewed else TOO_LATE
+        return self.ended_by is not None
 
     def check(self) -> None:
         if self.has_ended:
-            raise lease_lost(self._name, str(self._ended_by))
+            raise lease_lost(self._name, str(self.ended_by))
 
     def note_renewal(self, sent_at: Moment) -> None:
         if not self.has_ended and sent_at.uptime > self.renewed_at.uptime:
@@ -132,9 +136,22 @@ class LeaseDeadline:
             if (self.at, self.wall_at) != before:
                 self._announce()
 
+    def adopt(self, renewed_at: Moment, seen_open_at: Moment, ended_by: str | None = None) -> None:
+        """From another process's deadline for this lease. That moved in time, however late this one hears of it."""
+        before = self.renewed_at, self.seen_open_at
+        if self.ended_by is None:
+            self.renewed_at = max(self.renewed_at, renewed_at)
+            if seen_open_at != _PENDING:
+                self.seen_open_at = seen_open_at if self.is_pending else max(self.seen_open_at, seen_open_at)
+            if ended_by:
+                self.ended_by = ended_by
+            if ended_by or (self.renewed_at, self.seen_open_at) != before:
+                self._announce()
+
     def end(self, reason: str) -> None:
         if not self.has_ended:
-            self._ended_by = reason
+            self.ended_by = reason
+        self.on_end()
         self._announce()
 
     async def ended(self) -> None:
@@ -145,17 +162,17 @@ class LeaseDeadline:
     @contextmanager
     def listening(self, listener: Callable[[], object]) -> Iterator[None]:
         """Call `listener` on whichever thread moves or ends the deadline. It must neither block nor raise."""
-        self._listeners.append(listener)
+        self.listeners.append(listener)
         try:
             yield
         finally:
-            self._listeners.remove(listener)
+            self.listeners.remove(listener)
 
     def _after(self, renewed_at: float, seen_open_at: float) -> float:
         timing = self.timing
         return min(renewed_at + timing.ttl_s, seen_open_at + timing.head_trust_s) - timing.margin_s
 
     def _announce(self) -> None:
-        for listener in self._listeners.copy():
+        for listener in self.listeners.copy():
             listener()
         call_on(self._loop, self.changed.notify)

@@ -1,15 +1,16 @@
 """A grant's heartbeat object: counted renewals by the holder, until a watcher swaps one for "revoked"."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Final
+from typing import Final, Protocol
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
-from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Page, Stored, Unknown
-from bucketlog.checkout import Checkout
-from bucketlog.environment import Moment
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.listing import look_up
+from bucketlog.environment import Environment, Moment
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.grants import BROKEN, Terms
@@ -24,11 +25,13 @@ _OUTDATED: Final = _DEPARTED + b"the upgrade"
 _ARRIVED: Final = b"came at "
 _BROKEN: Final = b"broken as "
 _COUNTER_BYTES: Final = 8
-_FOREIGN_COUNTERS: Final = 1 << 63  # a `Renewal`'s start at 1
+_RENEWERS_COUNTERS: Final = 1 << 62  # a holder's own start at 1
+_FOREIGN_COUNTERS: Final = 1 << 63
 _FRONT_BYTES: Final = 1024
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
 _MOST_WAITS = 4
+_MOST_SLOWING = 6
 
 
 class Renewed(Struct, frozen=True):
@@ -80,32 +83,43 @@ def _body(store_id: bytes, key: str, state: bytes, version: int = 0) -> bytes:
     return wrap(Kind.HEARTBEAT, store_id, NO_LINEAGE, key.rpartition("-")[2].encode() + state, version)
 
 
+class Store(Protocol):
+    """A checkout, or a side loop for use on that."""
+
+    @property
+    def bucket(self) -> Bucket: ...
+
+    @property
+    def store_id(self) -> bytes: ...
+
+    @property
+    def env(self) -> Environment: ...
+
+
 class Heartbeat:
     """One grant's object. Each method makes its request once."""
 
-    def __init__(self, checkout: Checkout, terms: Terms, side: SideLoop | None = None) -> None:
-        """`side` is for use on another loop than the checkout's."""
-        self._checkout = checkout
-        self._through = side or checkout
+    def __init__(self, store: Store, terms: Terms) -> None:
+        self._store = store
         self._token = terms.token.encode()
         self.key = terms.heartbeat
 
     @property
     def revoked_size(self) -> int:
         """No renewal has this size, so a listing hints at which objects are worth reading."""
-        return len(_body(self._checkout.store_id, self.key, _REVOKED))
+        return len(_body(self._store.store_id, self.key, _REVOKED))
 
     @property
     def marker_size(self) -> int:
         """Nothing else has this size."""
-        return len(_body(self._checkout.store_id, self.key, _marker(0)))
+        return len(_body(self._store.store_id, self.key, _marker(0)))
 
     async def renew(self, counter: int, replaces: str, timeout_s: float) -> Stored | Unknown:
         return await self._put(counter.to_bytes(_COUNTER_BYTES), replaces, timeout_s)
 
     async def stir(self, replaces: str, timeout_s: float) -> Stored | Unknown:
         """Make watchers count again. It moves no deadline."""
-        return await self.renew(_FOREIGN_COUNTERS + self._checkout.env.random.getrandbits(62), replaces, timeout_s)
+        return await self.renew(_FOREIGN_COUNTERS + self._store.env.random.getrandbits(62), replaces, timeout_s)
 
     async def place_marker(self, number: int) -> Stored | Unknown:
         """Where there is no heartbeat. A holder of any release renews over it. No two may have the same number."""
@@ -116,18 +130,18 @@ class Heartbeat:
 
     async def mark_broken(self, replaces: str, timeout_s: float) -> Stored | Unknown:
         """Its bytes are new each time, or a watcher could count from an earlier sight of them."""
-        return await self._put(_BROKEN + self._checkout.env.random.randbytes(8).hex().encode(), replaces, timeout_s)
+        return await self._put(_BROKEN + self._store.env.random.randbytes(8).hex().encode(), replaces, timeout_s)
 
     async def read(
         self, timeout_s: float = REQUEST_TIMEOUT_S
     ) -> Renewed | Revoked | Broken | Departed | Damaged | Unknown:
-        reply = await self._through.bucket.get(self.key, timeout_s=timeout_s)
+        reply = await self._store.bucket.get(self.key, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             return await self._explain_denial(reply, timeout_s) if reply.hint is Hint.DENIED else reply
         if not isinstance(reply, Fetched):
             return Unknown(Hint.FAILED, f"{self.key}: a 304 that was not asked for")
         try:
-            payload = unwrap(Kind.HEARTBEAT, self._checkout.store_id, reply.body)
+            payload = unwrap(Kind.HEARTBEAT, self._store.store_id, reply.body)
         except Corrupt:
             return Damaged(reply.etag)
         if not payload.startswith(self._token):
@@ -145,25 +159,24 @@ class Heartbeat:
 
     async def written_at(self, if_absent: float) -> float | None:
         """By the bucket's clock, and from a listing, so only ever a hint. None if there is none to be had."""
-        page = await self._through.bucket.list(self.key, timeout_s=REQUEST_TIMEOUT_S)
-        if isinstance(page, Unknown):
+        entry = await look_up(self._store.bucket, self.key, REQUEST_TIMEOUT_S)
+        if isinstance(entry, Unknown):
             return None
-        return page.entries[0].modified if page.entries and page.entries[0].size != self.marker_size else if_absent
+        return entry.modified if entry and entry.size != self.marker_size else if_absent
 
     async def delete(self) -> None:
         """Only once the grant is closed or refused. What one try leaves behind, a sweeper deletes."""
-        await self._through.bucket.delete([self.key], timeout_s=_DELETE_TIMEOUT_S)
+        await self._store.bucket.delete([self.key], timeout_s=_DELETE_TIMEOUT_S)
 
     async def _explain_denial(self, denial: Unknown, timeout_s: float) -> Unknown:
         """Under a narrow policy S3 answers 403 for a missing key."""
-        page = await self._through.bucket.list(self.key, timeout_s=timeout_s)
-        if isinstance(page, Page) and not page.entries and page.next_token is None:
+        if await look_up(self._store.bucket, self.key, timeout_s) is None:
             return Unknown(Hint.MISSING, denial.detail)
         return denial
 
     async def _put(self, state: bytes, replaces: str, timeout_s: float) -> Stored | Unknown:
-        body = _body(self._checkout.store_id, self.key, state)
-        return await self._through.bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
+        body = _body(self._store.store_id, self.key, state)
+        return await self._store.bucket.put(self.key, body, replaces=replaces, timeout_s=timeout_s)
 
 
 class Renewal:
@@ -172,11 +185,17 @@ class Renewal:
     Each try has its own counter and is sent once, so the bytes in the bucket tell which send to count from.
     """
 
-    def __init__(self, checkout: Checkout, side: SideLoop, terms: Terms, deadline: LeaseDeadline) -> None:
-        self._env = checkout.env
-        self._store_id = checkout.store_id
+    def __init__(
+        self, side: SideLoop, terms: Terms, deadline: LeaseDeadline, may_write: Callable[[], bool] | None = None
+    ) -> None:
+        """`may_write` is for a process that renews for the holder, and is asked just before each write."""
+        self._env = side.env
+        self._store_id = side.store_id
+        self._may_write = may_write or (lambda: True)
+        # The holder and its other renewers may have written too, and no two may use the same counter.
+        self._first_counter = _RENEWERS_COUNTERS + side.env.random.getrandbits(61) if may_write else 0
         self._side = side
-        self._heartbeat = Heartbeat(checkout, terms, side)
+        self._heartbeat = Heartbeat(side, terms)
         self._deadline = deadline
         self._timing = deadline.timing
         self._etag = CREATE
@@ -210,7 +229,7 @@ class Renewal:
         """One try, which moves no deadline. It spares the first renewal from meeting a watcher's marker."""
         await asyncio.sleep(self._timing.first_write_s - self._env.age_s(self._deadline.began_at))
         async with self._side.renewals:
-            if self._deadline.is_pending or self._deadline.has_ended or self.has_written:
+            if self._deadline.is_pending or self._deadline.has_ended or self.has_written or not self._may_write():
                 return
             self._has_marked = True
             reply: object = await self._heartbeat.place_marker(0)
@@ -227,7 +246,9 @@ class Renewal:
                 self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
                 is_answered = await self._is_answered(self._tries[-1])
             if is_answered and deadline.renewed_at == renewed_at:
-                await retry.pause(longest_s=timing.longest_retry_s)
+                # Only a renewer goes on for longer than a TTL, and it may do so for hours.
+                ttls = min(_MOST_SLOWING, self._env.age_s(renewed_at) / timing.ttl_s)
+                await retry.pause(longest_s=timing.longest_retry_s * max(1, ttls))
 
     async def _is_answered(self, task: asyncio.Task[None]) -> bool:
         """False once it is worth overtaking. While this loop's own timers run late, more tries would only slow it."""
@@ -244,7 +265,9 @@ class Renewal:
         timeout_s = min(10.0, self._timing.ttl_s / 2)
         if self._unproven and self._unproven[0] is self._side.bucket:  # more renewals would only hold up a move
             return await self._prove(*self._unproven, timeout_s)
-        counter = self._last_counter = self._last_counter + 1
+        if not self._may_write():
+            return
+        counter = self._last_counter = (self._last_counter or self._first_counter) + 1
         self._unconfirmed[counter] = self._env.moment()
         place, reply = self._side.bucket, await self._heartbeat.renew(counter, self._etag, timeout_s)
         if isinstance(reply, Stored):

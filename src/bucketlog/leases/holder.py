@@ -5,6 +5,7 @@ import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from enum import Enum, auto
+from typing import Protocol
 
 from msgspec.structs import asdict, replace
 
@@ -41,6 +42,23 @@ class LeaseState(Enum):
     CLOSED = auto()  # the log shows the grant closed, broken or refused
 
 
+class Delegate(Protocol):
+    """Another process, which renews one lease. Safe from any thread."""
+
+    has_written: bool  # as of the last `refresh`, or of `withdraw`
+
+    def is_renewing(self) -> bool:
+        """Call it at every tick. While it is false, the holder must renew for itself."""
+
+    def post(self) -> None:
+        """Tell it what the holder has learnt."""
+
+    def refresh(self) -> None:
+        """Move or end the deadline by what it has learnt."""
+
+    def withdraw(self) -> None: ...
+
+
 class HeldLease:
     """A `Fence`, made before its grant is sent. End it with `release`, `finish` or `abandon`."""
 
@@ -56,8 +74,9 @@ class HeldLease:
         self.open_at_commit = -1  # the newest that is known to show it open
         self.timing = Timing(terms.ttl_s, checkout.env.tuning.max_ttl_s)
         self.deadline = LeaseDeadline(name, self.timing, checkout.env)
-        self._renewal = Renewal(checkout, side, terms, self.deadline)
+        self._renewal = Renewal(side, terms, self.deadline)
         self._is_renewing = False
+        self._delegate: Delegate | None = None
         self.was_lost_at_end = False  # which only its release found out
 
     @property
@@ -70,18 +89,41 @@ class HeldLease:
 
     def keep_renewing(self) -> None:
         """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
-        if not self._is_renewing:
-            self._is_renewing = True
-            self._side.start(self._renewal.run)
+        is_needed = not (self._delegate and self._delegate.is_renewing())
+        if is_needed != self._is_renewing:
+            self._is_renewing = is_needed
+            (self._side.start if is_needed else self._side.cancel)(self._renewal.run)
+
+    def hand_to(self, delegate: Delegate | None) -> None:
+        """Before the grant is sent."""
+        if delegate:
+            self._delegate, self.deadline.refresh = delegate, delegate.refresh
+            self.deadline.on_end = delegate.withdraw
+
+    def tell_delegate(self) -> None:
+        if self._delegate:
+            self._delegate.post()
+
+    def withdraw(self) -> None:
+        """From its delegate, which goes on with the heartbeat of a lease that has only lapsed."""
+        if self._delegate:
+            self._delegate.withdraw()
+
+    @property
+    def _has_heartbeat(self) -> bool:
+        self.deadline.refresh()
+        return self._renewal.has_written or bool(self._delegate and self._delegate.has_written)
 
     def stamp(self) -> Stamp:
         """Its deadline, for other processes. Safe from any thread."""
+        self.deadline.refresh()
         at, wall_at = self.deadline.at, self.deadline.wall_at
         deadline = 0.0 if self.is_lost else at
         return Stamp(self.env.boot_id(), self.generation, deadline - self.timing.grace_s, deadline, wall_at - at)
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
+        self.deadline.refresh()
         renewed_at, renewal_s = self.deadline.renewed_at.uptime, self.timing.renewal_s
         due_at = -math.inf if self.is_lost else min(self._checkout.poll_overdue_at, renewed_at + renewal_s)
         unseen_s = max(renewal_s, 2 * self._checkout.health.pace_s)
@@ -105,7 +147,7 @@ class HeldLease:
         await self.deadline.ended()
 
     def note_granted(self, decision: Decision) -> None:
-        if self._renewal.has_written and self._checkout.bucket is not self._asked_at:
+        if self._checkout.bucket is not self._asked_at and self._has_heartbeat:
             self.stop("the store moved while it was being granted")  # the move may not have known of its heartbeat
         self.grant, self.lineage = replace(self.grant, generation=decision.commit), decision.lineage
         self.state = LeaseState.HELD
@@ -113,7 +155,7 @@ class HeldLease:
     async def note_closed(self, reason: str = _RELEASED) -> None:
         self.state = LeaseState.CLOSED
         self.stop(reason)
-        if self._renewal.has_written:
+        if self._has_heartbeat:
             async with self._side.deletions:
                 await Heartbeat(self._checkout, self.grant).delete()
 

@@ -10,8 +10,8 @@ from typing import Any
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.bucket.interface import Bucket, Fetched, Unknown
+from bucketlog.bucket.moves import find_moved
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.checkout import find_moved
 from bucketlog.errors import Corrupt, NotLive
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
@@ -31,10 +31,10 @@ def _has_real_threads() -> bool:
 
 
 class SideLoop:
-    """Make and close it on the checkout's loop. Under gevent or in a simulation, that loop is the only one."""
+    """Make and close it on the checkout's loop. Under gevent, in a simulation or a renewer, that is the only one."""
 
-    def __init__(self, client: BucketClient) -> None:
-        self._client = client
+    def __init__(self, client: BucketClient, store_id: bytes, needs_thread: bool = True) -> None:
+        self._client, self.env, self.store_id = client, client.env, store_id
         self._home = self._loop = asyncio.get_running_loop()
         self._tasks: dict[Work, asyncio.Task[None]] = {}
         self._closed = asyncio.Event()
@@ -43,7 +43,7 @@ class SideLoop:
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
-        if isinstance(client.bucket, S3Bucket) and _has_real_threads():
+        if needs_thread and isinstance(client.bucket, S3Bucket) and _has_real_threads():
             self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             hold_during_forks(self._loop)
             client.env.start_thread("bucketlog leases", self._run)
@@ -65,7 +65,11 @@ class SideLoop:
                 plain_head(reply.body if isinstance(reply, Fetched) else b"")
             except Closed as closed:
                 if not isinstance(moved := await find_moved(bucket, closed, self._client.env), Unknown):
-                    self._buckets.insert(self._buckets.index(bucket) + 1, moved)
+                    self._buckets.insert(len(self._buckets) if bucket is self._buckets[-1] else -1, moved)
+
+    async def close_former_buckets(self) -> None:
+        while len(self._buckets) > 1:
+            await self._buckets.pop(0).close()
 
     def start(self, work: Work) -> None:
         """Run `work` there, unless it is running."""

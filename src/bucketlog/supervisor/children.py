@@ -57,7 +57,7 @@ async def run_child(
     foreground: bool = False,
     on_lingering: Callable[[], None] = lambda: None,
     on_terminal_back: Callable[[], None] = lambda: None,
-    on_frozen: Callable[[float], None] = lambda seconds: None,
+    on_thawed: Callable[[float, float], None] = lambda now, until: None,
 ) -> Exit:
     """How the command ended, once all of its processes are dead. It does not release the lease.
 
@@ -68,10 +68,10 @@ async def run_child(
     Setting `stop` sends SIGTERM and later SIGKILL, or to a frozen command only SIGKILL. The signal that `pass_on`
     gives is just sent. In the `foreground` the command also gets this process's terminal and inherited files.
     `on_lingering` is called if it exits and leaves processes that have a grace to pass its output on, and
-    `on_terminal_back` if it had the terminal at its end. `on_frozen` is told, from any thread, of time for which it was
-    frozen although its lease was held.
+    `on_terminal_back` if it had the terminal at its end. `on_thawed` is told, from any thread, the uptime and until
+    when the command may now run. It is frozen from then on, unless that is put off.
     """
-    supervisor = _Supervisor(checkout, holding, argv, on_lingering, on_frozen)
+    supervisor = _Supervisor(checkout, holding, argv, on_lingering, on_thawed)
     try:
         try:
             await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
@@ -89,7 +89,7 @@ class _Supervisor:
         holding: HeldLease | Tenure,
         argv: Sequence[str],
         on_lingering: Callable[[], None],
-        on_frozen: Callable[[float], None],
+        on_thawed: Callable[[float, float], None],
     ) -> None:
         self._checkout = checkout
         self._holding = holding
@@ -104,7 +104,7 @@ class _Supervisor:
                 parent.stamp()
         except LeaseLost as error:
             raise CannotStart(f"Could not start {argv[0]!r} under the lease in {FENCES_VARIABLE}. {error}") from error
-        self._relay = _DeadlineRelay(checkout.env, holding, parents, self._command, self._path, on_frozen)
+        self._relay = _DeadlineRelay(checkout.env, holding, parents, self._command, self._path, on_thawed)
 
     async def launch(
         self, env: Mapping[str, str], cwd: str | os.PathLike[str] | None, streams: Sequence[Stream], foreground: bool
@@ -217,15 +217,14 @@ class _DeadlineRelay:
         parents: Sequence[InheritedFence],
         command: SupervisedCommand,
         path: Path,
-        on_frozen: Callable[[float], None],
+        on_thawed: Callable[[float, float], None],
     ) -> None:
         self._env = env
         self._holding = holding
         self._parents = parents
         self._command = command
         self._path = path
-        self._on_frozen = on_frozen
-        self._frozen_since = math.inf  # for want of a deadline file, and not yet told
+        self._on_thawed = on_thawed
         self._written: Stamp | None = None
         self._wound: Winding | None = None
         self._unwritten: Stamp | None = None  # the last that we complained of
@@ -298,9 +297,6 @@ class _DeadlineRelay:
     def _extend(self) -> None:
         parents, own = self.check(), self._holding.stamp()
         self.write_clock()
-        if (now := self._env.now()) > self._frozen_since:
-            self._on_frozen(now - self._frozen_since)
-        self._frozen_since = math.inf
         try:
             self._write(own)  # before a thaw, so that the command wakes to the new generation
         except OSError as error:
@@ -309,10 +305,10 @@ class _DeadlineRelay:
                 if own != self._unwritten:
                     logger.warning("cannot write the lease's deadline to %s: %s", self._path, error)
                 self._unwritten, own = own, self._written
-                self._frozen_since = max(now, own.deadline)
         if (stamps := [own, *parents]) != self._ordered:
             self._ordered = stamps
             self._command.order(Order.TIMES, *self._times(stamps))
+            self._on_thawed(self._env.now(), own.deadline)
 
     def _end(self, loss: LeaseLost) -> None:
         self._loss, holding = loss, self._holding

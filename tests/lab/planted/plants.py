@@ -35,7 +35,7 @@ from bucketlog.leases import fences
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.expiry import Observations
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
-from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
@@ -209,7 +209,7 @@ def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
 
 
 @plant(
-    Holdings,
+    Renewals,
     "_check_head",
     breaks=NEEDLESS,
     needs=["slow downloads"],
@@ -221,7 +221,7 @@ def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
     import_commit_bytes=200,
     **QUICK_TAKEOVERS,
 )
-async def a_lease_waits_for_the_restore(check_head, holdings):
+async def a_lease_waits_for_the_restore(check_head, renewals):
     pass
 
 

@@ -1,0 +1,112 @@
+"""Tells the renewer of callables' timeouts, since a runner whose loop is blocked or whose GIL is kept can enforce none.
+
+If one passes, the renewer starts a program that does what `overdue.py` says.
+"""
+
+import asyncio
+import gc
+import math
+import os
+import threading
+import time
+from contextlib import suppress
+from contextvars import Context, ContextVar
+from typing import Any, Final
+
+import msgspec
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout
+from bucketlog.supervisor.renewer.handle import Renewer
+from bucketlog.supervisor.renewer.shared_file import Alarm
+from bucketlog.tasks import call_on
+
+_PULSE_S: Final = 0.5
+_PROGRAM: Final = "bucketlog.api.time_out"
+calling_job: Final = ContextVar[str]("bucketlog_calling_job")  # its id, in its callable's task and those that it starts
+
+
+class Call(Struct, frozen=True):
+    """A job's callable that has not yet returned."""
+
+    id: str
+    generation: int  # of its first lease
+    timeout_s: float
+    retries: int
+
+
+class Overdue(Struct, frozen=True):
+    """What that program is told."""
+
+    workspace: bytes
+    ttl_s: float
+    call: Call
+
+
+class BlockWatch:
+    """Make it on the runner's loop. Without a renewer it does nothing."""
+
+    def __init__(self, checkout: Checkout, renewer: Renewer | None, ttl_s: float) -> None:
+        self._checkout, self._renewer, self._ttl_s = checkout, renewer, ttl_s
+        self._loop = asyncio.get_running_loop()
+        self._calls: dict[str, Call] = {}
+        self._slots: dict[str, int] = {}  # of the alarms of those that have a timeout
+        self._lock = threading.RLock()
+        self._pid = os.getpid()
+        self._loop_ran_at = 0.0
+        self._is_pulsing = False
+
+    def note(self, call: Call, token: str, left_s: float) -> None:
+        """Before the callable starts, since it may keep the GIL from its first line, and whenever it goes on."""
+        with self._lock, suppress(OSError, RuntimeError):  # no memory or thread is to be had just now
+            self.note_end(call.id)
+            self._calls[call.id] = call
+            if self._renewer and left_s < math.inf:
+                overdue = Overdue(os.fsencode(self._checkout.folder.parent), self._ttl_s, call)
+                place, due_at = self._renewer.place_of(self._checkout), self._checkout.env.now() + left_s
+                alarm = Alarm(call.generation, place, token, due_at, _PROGRAM, msgspec.json.encode(overdue).decode())
+                self._slots[call.id] = self._renewer.post(alarm)
+                if not self._is_pulsing:
+                    self._note_loop()
+                    self._checkout.env.start_thread("bucketlog pulse", self._pulse)
+                    self._is_pulsing = True
+
+    def note_end(self, id: str) -> None:
+        """Safe from any thread."""
+        if os.getpid() != self._pid:  # a fork of the callable has returned
+            return
+        with self._lock:
+            self._calls.pop(id, None)
+            if self._renewer and id in self._slots:
+                self._renewer.free(self._slots.pop(id))
+
+    def close(self) -> None:
+        for id in list(self._calls):
+            self.note_end(id)
+
+    def _note_loop(self) -> None:
+        self._loop_ran_at = time.monotonic()
+
+    def _pulse(self) -> None:
+        while True:
+            with self._lock:
+                if not (self._renewer and self._slots):
+                    self._is_pulsing = False
+                    return
+                suspect = self._suspect() if time.monotonic() - self._loop_ran_at > self._ttl_s else None
+                self._renewer.pulse(suspect.generation if suspect else None)
+            call_on(self._loop, self._note_loop)
+            time.sleep(_PULSE_S)
+
+    def _suspect(self) -> Call | None:
+        """The only call, or else the one whose task the loop is running."""
+        if len(self._calls) == 1:
+            return next(iter(self._calls.values()))
+        task = asyncio.current_task(self._loop)
+        return self._calls.get(_context_of(task).get(calling_job, "")) if task else None
+
+
+def _context_of(task: asyncio.Task[Any]) -> Context:
+    """`Task.get_context` came with Python 3.12."""
+    referents = [task.get_context()] if hasattr(task, "get_context") else gc.get_referents(task)
+    return next((each for each in referents if isinstance(each, Context)), Context())

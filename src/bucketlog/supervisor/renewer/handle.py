@@ -1,0 +1,292 @@
+"""A runner's side of its renewer: it posts each lease before the grant is sent, and reads the deadlines back.
+
+The runner's own thread renews a lease only while no renewer has reached its bucket: one is starting, or has died.
+"""
+
+import asyncio
+import heapq
+import itertools
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
+
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.checkout import Checkout
+from bucketlog.environment import Environment, uptime_s
+from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holdings import Holdings
+from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, SharedFile, command_for
+from bucketlog.supervisor.watchdog.family import read_process
+from bucketlog.threads import start_daemon
+
+# It is orphaned, since a job may wait for all of its process's children. A service manager signals every process at
+# once, and the runner may want to drain.
+_DETACHING: Final = 'trap "" HUP INT TERM; "$@" &'
+_LOOK_S: Final = 0.1
+_FIRST_RESTART_S, _LONGEST_RESTART_S = 2.0, 300.0  # between starts, which grow rarer while none reaches the bucket
+
+_current: "Renewer | None" = None
+_lock = threading.RLock()
+
+
+def start_renewer(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer | None":
+    """From now on it renews the leases of this process's jobs, and their locks, until their checkouts are closed.
+
+    `may_start` is false once a new process would run another release. None where there can be no renewer.
+    """
+    global _current
+    is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
+    with _lock, suppress(OSError):
+        if sys.platform == "linux" and is_python and _is_real(checkout):
+            renewer = _current = _current or Renewer(may_start)
+            Holdings.delegate = renewer.take
+            renewer.place_of(checkout)
+            renewer.look()
+            return renewer
+    return None
+
+
+def _is_real(checkout: Checkout) -> bool:
+    """A simulated bucket or clock exists only in this process."""
+    return isinstance(checkout.bucket, S3Bucket) and type(checkout.env) is Environment
+
+
+class Renewer:
+    """Safe from any thread, except that a checkout is first named on its own loop."""
+
+    def __init__(self, may_start: Callable[[], bool]) -> None:
+        self._may_start = may_start
+        self.file = SharedFile(_memory_file())
+        self._socket: socket.socket | None = None  # by whose end each learns of the other's
+        self._group = 0
+        self._started_at = self._looked_at = -math.inf
+        self._restart_s = _FIRST_RESTART_S
+        self._numbers, self._pulses = itertools.count(), itertools.count()
+        self._checkouts: dict[Checkout, int] = {}
+        self._places: dict[int, Place] = {}
+        self._posted: dict[int, object] = {}  # the bucket and the keys that each place was made from
+        self._free_slots: list[int] = []
+        self._slots_used = 0
+        self.reached: list[int] = []
+
+    def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
+        with suppress(OSError):
+            if lease.grant.may_be_regained and _is_real(checkout):
+                self.look()
+                return Delegation(self, self.place_of(checkout), lease)
+        return None
+
+    def place_of(self, checkout: Checkout) -> int:
+        with _lock:
+            if checkout not in self._checkouts:
+                self._checkouts[checkout] = next(self._numbers)
+                checkout.in_background(_for_ever()).add_done_callback(lambda _: self._forget(checkout))
+            self._post_place(checkout)
+            return self._checkouts[checkout]
+
+    def post(self, record: Order | Alarm) -> int:
+        """Gives its slot."""
+        with _lock:
+            slot = self._free_slots[0] if self._free_slots else self._slots_used
+            self.file.orders.write(record, slot)
+            if self._free_slots:
+                return heapq.heappop(self._free_slots)
+            self.file.slots_used.write(slot + 1)
+            self._slots_used += 1
+            if self._socket and slot == 0:  # it sleeps while it has nothing
+                with suppress(OSError):
+                    self._socket.send(b"\n", socket.MSG_NOSIGNAL)
+            return slot
+
+    def free(self, slot: int) -> None:
+        with _lock, suppress(OSError):
+            self.file.orders.write(None, slot)
+            heapq.heappush(self._free_slots, slot)
+            if len(self._free_slots) == self._slots_used:
+                self.file.slots_used.write(0)
+                self._free_slots, self._slots_used = [], 0
+
+    def pulse(self, blamed: int | None) -> None:
+        with suppress(OSError):
+            self.file.pulse.write(Pulse(next(self._pulses), blamed))
+
+    def look(self) -> None:
+        """Pass on new keys and moves, and replace a process that has died."""
+        with _lock, suppress(OSError, subprocess.SubprocessError):
+            if not self._checkouts or (now := uptime_s()) < self._looked_at + _LOOK_S:
+                return
+            self._looked_at = now
+            if self._socket and _has_hung_up(self._socket):
+                self._dismiss()
+                self.file.reached.write([])
+            for checkout in self._checkouts:
+                self._post_place(checkout)
+            if self._socket:
+                self.reached = self.file.reached.read() or []
+                self._restart_s = _FIRST_RESTART_S if self.reached else self._restart_s
+            elif now > self._started_at + self._restart_s:
+                self._started_at, self._restart_s = now, min(2 * self._restart_s, _LONGEST_RESTART_S)
+                self._start()
+
+    def wake(self) -> None:
+        """In case someone has stopped it."""
+        self._signal(signal.SIGCONT)
+
+    def disown(self) -> None:
+        """In a fork. With the socket open there, a runner that had called `exec` would seem to be running."""
+        self.file.lock, self._checkouts, self.reached = threading.RLock(), {}, []
+        self.file.close()
+        if self._socket:
+            self._socket.close()
+        self._socket = None
+
+    def _post_place(self, checkout: Checkout) -> None:
+        number, bucket = self._checkouts[checkout], checkout.bucket
+        if isinstance(bucket, S3Bucket) and (now := (bucket, bucket.keys, bucket.settings)) != self._posted.get(number):
+            self._places[number] = Place.of(checkout.store_id, bucket)
+            self.file.places.write(self._places)
+            self._posted[number] = now
+
+    def _forget(self, checkout: Checkout) -> None:
+        global _current
+        with _lock, suppress(OSError, KeyError):  # a fork has disowned it
+            number = self._checkouts.pop(checkout)
+            self._places.pop(number, None)
+            self._posted.pop(number, None)
+            if self._checkouts:
+                self.file.places.write(self._places)
+                return
+            _current = Holdings.delegate = None
+            if not self.reached:  # it may be loading still, and has started nothing that must be wound up
+                self._signal(signal.SIGKILL)
+            self._dismiss()
+            self.file.close()
+
+    def _start(self) -> None:
+        # /proc may be an outer PID namespace's.
+        if not self._may_start() or (runner := read_process(int(os.readlink("/proc/self")))) is None:
+            return
+        ours, theirs = socket.socketpair()
+        # Copies, since gevent's `Popen` forks in Python, and so has `disown` close the originals.
+        with ours, theirs, open(os.dup(self.file.descriptor), "rb", buffering=0) as file:
+            for end in ours, theirs:
+                end.setblocking(False)  # whatever `socket.setdefaulttimeout` says
+            descriptors, null = [file.fileno(), theirs.fileno()], subprocess.DEVNULL
+            python = command_for("bucketlog.supervisor.renewer.serving", *descriptors, runner.pid, runner.started_at)
+            # Where the kernel shares the cores by session, one of its own also gives it a share of its own.
+            shell = subprocess.Popen(
+                ["/bin/sh", "-c", _DETACHING, "sh", *python],
+                stdin=null,
+                stdout=null,
+                stderr=null,
+                pass_fds=descriptors,
+                start_new_session=True,
+            )
+            shell.wait()
+            self._socket, self._group = ours.dup(), shell.pid
+
+    def _signal(self, number: int) -> None:
+        with _lock, suppress(OSError):
+            if self._socket and not _has_hung_up(self._socket):  # so the group's number is still its own
+                os.killpg(self._group, number)
+
+    def _dismiss(self) -> None:
+        channel, group, self._socket, self.reached = self._socket, self._group, None, []
+        if channel:
+            with channel, suppress(OSError):
+                channel.shutdown(socket.SHUT_RDWR)  # a fork by a C library may keep it open
+            with suppress(RuntimeError):
+                start_daemon("bucketlog renewer", lambda: _reap(group))
+
+
+class Delegation:
+    """The `Delegate` of one lease."""
+
+    def __init__(self, renewer: Renewer, place: int, lease: HeldLease) -> None:
+        self._renewer, self._file, self._place, self._lease = renewer, renewer.file, place, lease
+        self._terms = lease.grant
+        self._posted = self._order()
+        self._slot: int | None = renewer.post(self._posted)
+        self.has_written = False
+
+    def is_renewing(self) -> bool:
+        renewer, deadline = self._renewer, self._lease.deadline
+        renewer.look()
+        self.refresh()
+        self.post()
+        if self._lease.env.age_s(deadline.renewed_at) > deadline.timing.renewal_s:
+            renewer.wake()
+        return self._place in renewer.reached
+
+    def post(self) -> None:
+        with _lock, suppress(OSError):
+            if self._slot is not None and (order := self._order()) != self._posted:
+                self._file.orders.write(order, self._slot)
+                self._posted = order
+
+    def refresh(self) -> None:
+        report = None
+        with suppress(OSError):
+            report = None if (slot := self._slot) is None else self._file.reports.read(slot)
+        if report and report.token == self._terms.token:
+            self.has_written |= report.has_written
+            self._lease.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
+
+    def withdraw(self) -> None:
+        """The renewer reports a write before it looks at the order, so one or the other of us sees what came first."""
+        with _lock:
+            slot, self._slot = self._slot, None
+            if slot is not None:
+                self._renewer.free(slot)
+                with suppress(OSError):
+                    if (report := self._file.reports.read(slot)) and report.token == self._terms.token:
+                        self.has_written |= report.has_written
+
+    def _order(self) -> Order:
+        lease, deadline = self._lease, self._lease.deadline
+        times = deadline.began_at, deadline.renewed_at, deadline.seen_open_at
+        return Order(self._place, self._terms, deadline.timing, *times, lease.generation, lease.lineage)
+
+
+def _memory_file() -> int:
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create("bucketlog-renewer")
+    # A Python that was built for an old C library, as conda-forge's is.
+    return os.open("/dev/shm", os.O_TMPFILE | os.O_RDWR, 0o600)
+
+
+async def _for_ever() -> None:
+    await asyncio.Event().wait()
+
+
+def _has_hung_up(channel: socket.socket) -> bool:
+    try:
+        return not channel.recv(1)
+    except BlockingIOError:
+        return False
+    except ConnectionError:
+        return True
+
+
+def _reap(group: int) -> None:
+    """It is a child only of a runner that adopts orphans, as process 1 does."""
+    with suppress(ChildProcessError):
+        while True:
+            os.waitpid(-group, 0)
+
+
+def _disown() -> None:
+    global _current, _lock
+    if _current:
+        _current.disown()
+    _current, _lock, Holdings.delegate = None, threading.RLock(), None
+
+
+os.register_at_fork(after_in_child=_disown)

@@ -1,0 +1,195 @@
+"""The renewer's program. It runs the same `Renewal` as a holder's thread does, for as long as the runner is running."""
+
+import asyncio
+import gc
+import os
+import socket
+from contextlib import suppress
+from typing import Final
+
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
+from bucketlog.bucket.interface import Fetched
+from bucketlog.environment import Environment
+from bucketlog.leases.deadline import LeaseDeadline
+from bucketlog.leases.heartbeat import Renewal
+from bucketlog.leases.renewals import TICK_S, Renewals
+from bucketlog.leases.side_loop import SideLoop
+from bucketlog.protocol import names
+from bucketlog.supervisor.renewer.alarms import Countdown
+from bucketlog.supervisor.renewer.runner_process import RunnerProcess
+from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Report, SharedFile
+from bucketlog.tasks import Flag
+
+_IDLE_LOOK_S: Final = 10.0  # at a runner whose socket a fork may be keeping open
+_LONGEST_STEP_S: Final = 2.0  # after which it was probably paused along with the runner
+
+
+class _Store:
+    """One of the runner's places. Its leases are left to the runner until the bucket has answered this process."""
+
+    def __init__(self, place: Place, env: Environment) -> None:
+        self._place = place
+        self._client = BucketClient(place.bucket(), env, REQUEST_TIMEOUT_S)
+        self.side = SideLoop(self._client, place.store_id, needs_thread=False)
+        self.renewals = Renewals[_Lease](self.side)
+        self.is_reached = False
+
+    async def update(self, place: Place) -> None:
+        if place != self._place:
+            await self.side.close_former_buckets()
+            self._place, self._client.bucket = place, place.bucket()
+
+    async def reach(self) -> None:
+        """The runner may have been given a way to the bucket in code, such as its own trust of certificates."""
+        retry = Retry(self.side.env)
+        while not isinstance(await self.side.bucket.get(names.HEAD, length=1, timeout_s=REQUEST_TIMEOUT_S), Fetched):
+            await retry.pause()
+        self.is_reached = True
+
+    async def close(self) -> None:
+        self.renewals.close("its checkout was closed")
+        self.side.cancel(self.reach)
+        await self.side.bucket.close()
+        await self.side.close_former_buckets()
+
+
+class _OutlastingDeadline(LeaseDeadline):
+    """Time does not end it, so the heartbeat goes on after an outage, and keeps watchers off until the runner can act.
+
+    Those renewals move no deadline of the runner's: it is told of none once this `has_lapsed`.
+    """
+
+    has_lapsed = False
+
+    @property
+    def has_ended(self) -> bool:
+        self.has_lapsed = self.has_lapsed or self.left_s <= 0
+        return self.ended_by is not None
+
+
+class _Lease:
+    """A `Renewable`."""
+
+    def __init__(self, order: Order, slot: int, store: _Store, file: SharedFile, runner: RunnerProcess) -> None:
+        self.token, self._slot, self._side, self._file, self._runner = order.terms.token, slot, store.side, file, runner
+        self.deadline = _OutlastingDeadline(self.token, order.timing, store.side.env, order.began_at)
+        self.generation, self.lineage = 0, b""
+        self._report = Report(self.token, order.renewed_at, order.seen_open_at, has_written=False, ended_by=None)
+        with suppress(OSError):
+            if (last := file.reports.read(slot)) and last.token == self.token:  # from a renewer that has died
+                self._report = last
+                self.deadline.adopt(last.renewed_at, last.seen_open_at, last.ended_by)
+        self.follow(order)
+        self._renewal = Renewal(store.side, order.terms, self.deadline, self._may_write)
+        self.deadline.listeners.append(self._publish)
+
+    def follow(self, order: Order) -> None:
+        if not self.generation:
+            self.generation, self.lineage = order.generation, order.lineage
+        self.deadline.adopt(order.renewed_at, order.seen_open_at)
+
+    def keep_renewing(self) -> None:
+        self._side.start(self._renewal.run)
+
+    def stop(self, reason: str) -> None:
+        self.deadline.end(reason)
+        self._side.cancel(self._renewal.run)
+
+    def _may_write(self) -> bool:
+        with suppress(OSError):
+            if self._runner.is_running and self._publish(is_writing=True):
+                order = self._file.orders.read(self._slot)
+                return isinstance(order, Order) and order.terms.token == self.token
+        return False
+
+    def _publish(self, is_writing: bool = False) -> bool:
+        deadline, last = self.deadline, self._report
+        known = last if deadline.has_lapsed else deadline
+        self._report = Report(
+            self.token, known.renewed_at, known.seen_open_at, last.has_written or is_writing, deadline.ended_by
+        )
+        with suppress(OSError):
+            self._file.reports.write(self._report, self._slot)
+            return True
+        return False
+
+
+class Server:
+    def __init__(self, file: SharedFile, runner: RunnerProcess) -> None:
+        self._file, self._runner, self._env = file, runner, Environment()
+        self._stores: dict[int, _Store] = {}
+        self._leases: dict[str, _Lease] = {}  # by token
+        self._countdowns: dict[int, Countdown] = {}
+        self._stepped_at = self._env.now()
+        self._rung = Flag()
+
+    async def run(self, channel: socket.socket) -> None:
+        asyncio.get_running_loop().add_reader(channel, self._hear, channel)
+        while self._runner.is_alive:
+            self._rung.clear()
+            is_busy = True
+            with suppress(OSError):  # the next step reads it all again
+                is_busy = bool(self._file.slots_used.read())
+                await self._step()
+            await (asyncio.sleep(TICK_S / 2) if is_busy else self._rung.wait(_IDLE_LOOK_S))
+
+    def _hear(self, channel: socket.socket) -> None:
+        try:
+            is_dismissed = not channel.recv(1 << 16)
+        except OSError as error:
+            is_dismissed = not isinstance(error, BlockingIOError)
+        if is_dismissed:
+            os._exit(0)
+        self._rung.set()
+
+    async def _step(self) -> None:
+        records = list(self._file.all_orders())
+        orders = {slot: record for slot, record in records if isinstance(record, Order)}
+        # Before a slot's next lease is taken up, since the last one would write over its report.
+        for token in self._leases.keys() - {order.terms.token for order in orders.values()}:
+            self._leases.pop(token).stop("it was withdrawn")
+        await self._follow_places({order.place for order in orders.values()})
+        for slot, order in orders.items():
+            if lease := self._leases.get(order.terms.token):
+                lease.follow(order)
+            elif (store := self._stores.get(order.place)) and store.is_reached:
+                lease = self._leases[order.terms.token] = _Lease(order, slot, store, self._file, self._runner)
+                store.renewals.add(lease)
+                lease.keep_renewing()
+        self._count_down({record.id: record for _, record in records if isinstance(record, Alarm)})
+
+    async def _follow_places(self, wanted: set[int]) -> None:
+        places = self._file.places.read() or {}
+        for number in self._stores.keys() - places.keys():
+            await self._stores.pop(number).close()
+        for number in wanted & places.keys():
+            if number not in self._stores:
+                store = self._stores[number] = _Store(places[number], self._env)
+                store.side.start(store.reach)
+            await self._stores[number].update(places[number])
+        self._file.reached.write([number for number, store in self._stores.items() if store.is_reached])
+
+    def _count_down(self, alarms: dict[int, Alarm]) -> None:
+        now, pulse = self._env.now(), self._file.pulse.read()
+        seconds, self._stepped_at = min(now - self._stepped_at, _LONGEST_STEP_S), now
+        for id in self._countdowns.keys() - alarms.keys():
+            self._countdowns.pop(id).end()
+        is_running = bool(alarms) and self._runner.is_running
+        for id, alarm in alarms.items():
+            if id not in self._countdowns:
+                self._countdowns[id] = Countdown(alarm, self._file.descriptor)
+            elif is_running and (lease := self._leases.get(alarm.token)):
+                ttl_s = lease.deadline.timing.ttl_s
+                if self._env.age_s(lease.deadline.renewed_at) < ttl_s:
+                    self._countdowns[id].count(alarm, seconds, ttl_s, pulse)
+
+
+def main(file: str, channel: str, pid: str, started_at: str) -> None:
+    async def serve() -> None:
+        await Server(SharedFile(int(file)), RunnerProcess(int(pid), int(started_at))).run(runner)
+        os._exit(0)
+
+    runner = socket.socket(fileno=int(channel))
+    runner.setblocking(False)
+    gc.freeze()
+    asyncio.run(serve())

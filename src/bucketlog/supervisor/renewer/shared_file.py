@@ -1,0 +1,173 @@
+"""The file in memory through which a runner and its renewer speak.
+
+Each record has one writer, and states how things are now. So neither side ever waits for the other, a runner that has
+been held up for hours reads its leases' present deadlines, and a new renewer finds all that the last one was told.
+"""
+
+import io
+import os
+import pickle
+import struct
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Final, Generic, TypeVar
+
+import msgspec
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.environment import Environment, Moment
+from bucketlog.leases.deadline import Timing
+from bucketlog.leases.grants import Terms
+
+T = TypeVar("T")
+
+_PREFIX: Final = struct.Struct("<IQ")  # a record's length and checksum
+_FIRST_READ_BYTES: Final = 1024
+_READS: Final = 3
+# The very package that this process runs, wherever it was found.
+_RUN_MAIN: Final = """
+import importlib, sys
+module, home, path, *arguments = sys.argv[1:]
+sys.path.insert(0, home)
+import bucketlog
+sys.path[:] = dict.fromkeys(sys.path[1:] + path.split(":"))
+importlib.import_module(module).main(*arguments)
+"""
+
+
+class Place(Struct, frozen=True):
+    """Where one of the runner's checkouts finds its store, with the settings and keys that it uses there."""
+
+    store_id: bytes
+    pickled: bytes
+
+    @classmethod
+    def of(cls, store_id: bytes, bucket: S3Bucket) -> "Place":
+        _Pickler(file := io.BytesIO()).dump(bucket.twin())
+        return cls(store_id, file.getvalue())
+
+    def bucket(self) -> S3Bucket:
+        bucket: S3Bucket = _Unpickler(io.BytesIO(self.pickled)).load()
+        return bucket
+
+
+class _Pickler(pickle.Pickler):
+    def persistent_id(self, value: object) -> bool | None:
+        return isinstance(value, Environment) or None
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, _: object) -> Environment:
+        return Environment()
+
+
+class Order(Struct, frozen=True, tag=True, array_like=True):
+    """A lease to renew, as the runner knows it."""
+
+    place: int
+    terms: Terms
+    timing: Timing
+    began_at: Moment
+    renewed_at: Moment
+    seen_open_at: Moment
+    generation: int  # 0 while it is pending
+    lineage: bytes
+
+
+class Alarm(Struct, frozen=True, tag=True, array_like=True):
+    """A program to start if the runner is blocked when a job's timeout has passed."""
+
+    id: int
+    place: int
+    token: str  # of the job's lease
+    due_at: float  # an uptime
+    module: str  # whose `main` is given the file's descriptor, the place and the argument
+    argument: str
+
+
+class Report(Struct, frozen=True, array_like=True):
+    """A lease as the renewer knows it. Its times were all confirmed before the deadline that stood until then."""
+
+    token: str
+    renewed_at: Moment
+    seen_open_at: Moment
+    has_written: bool
+    ended_by: str | None
+
+
+class Pulse(Struct, frozen=True):
+    """It changes all the time while the runner has an alarm, unless something keeps the GIL."""
+
+    count: int
+    blamed: int | None  # the alarm of the job that has blocked the runner's event loop for a TTL
+
+
+class Torn(OSError):
+    """The record is being written."""
+
+
+class Records(Generic[T]):
+    """A run of records of one type."""
+
+    def __init__(self, file: "SharedFile", kind: Any, start: int, most_bytes: int, step: int = 0) -> None:
+        self._file, self._start, self._most_bytes, self._step = file, start, most_bytes, step
+        self._decode = msgspec.msgpack.Decoder(kind | None).decode
+
+    def write(self, record: T | None, slot: int = 0) -> None:
+        body = msgspec.msgpack.encode(record)
+        if len(data := _PREFIX.pack(len(body), xxh3_64_intdigest(body)) + body) > self._most_bytes:
+            raise OSError(f"a record of {len(data)} bytes is too long")
+        with self._file.lock:
+            if os.pwrite(self._file.descriptor, data, self._start + slot * self._step) < len(data):
+                raise OSError("a record was cut short")
+
+    def read(self, slot: int = 0) -> T | None:
+        size = _FIRST_READ_BYTES
+        for _ in range(_READS):
+            with self._file.lock:
+                data = os.pread(self._file.descriptor, size, self._start + slot * self._step)
+            length, checksum = _PREFIX.unpack_from(data.ljust(_PREFIX.size, b"\0"))
+            if not checksum:
+                return None
+            size = min(_PREFIX.size + length, self._most_bytes)
+            if xxh3_64_intdigest(body := data[_PREFIX.size : size]) == checksum:
+                record: T | None = self._decode(body)
+                return record
+        raise Torn
+
+
+class SharedFile:
+    """Safe from any thread. Once it is closed, every use raises `OSError`."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        self.lock = threading.RLock()  # or a descriptor could be used just as its number is given to another file
+        slots_at, slot_bytes, report_bytes = 1 << 23, 4096, 512  # pages that are never written take no room
+        # The runner's:
+        self.slots_used = Records[int](self, int, 0, 64)
+        self.pulse = Records[Pulse](self, Pulse, 64, 64)
+        self.places = Records[dict[int, Place]](self, dict[int, Place], 1 << 16, slots_at - (1 << 16))
+        self.orders = Records[Order | Alarm](self, Order | Alarm, slots_at, slot_bytes - report_bytes, slot_bytes)
+        # The renewer's:
+        self.reached = Records[list[int]](self, list[int], 128, (1 << 16) - 128)  # the places that have answered it
+        self.reports = Records[Report](self, Report, slots_at + slot_bytes - report_bytes, report_bytes, slot_bytes)
+
+    def all_orders(self) -> Iterator[tuple[int, Order | Alarm | None]]:
+        for slot in range(self.slots_used.read() or 0):
+            yield slot, self.orders.read(slot)
+
+    def close(self) -> None:
+        with self.lock:
+            if self.descriptor >= 0:
+                os.close(self.descriptor)
+            self.descriptor = -1
+
+
+def command_for(module: str, *arguments: object) -> list[str]:
+    """To call that module's `main` in a new interpreter."""
+    path = ":".join(folder for folder in sys.path if folder and isinstance(folder, str))
+    return [sys.executable, "-Pc", _RUN_MAIN, module, str(Path(__file__).parents[3]), path, *map(str, arguments)]
