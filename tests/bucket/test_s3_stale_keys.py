@@ -8,9 +8,11 @@ from itertools import pairwise
 
 import pytest
 from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
-from bucket.scripted_server import refusal, reply
+from bucket.scripted_server import KEYS, refusal, reply
 
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 
 WAIT = {"timeout_s": 60}
@@ -216,3 +218,32 @@ async def test_a_program_that_repeats_refused_keys_is_run_ever_more_rarely(start
         assert not await works(bucket)
         await asyncio.wait_for(bucket._resolver._lookup or asyncio.sleep(0), 60)
     assert 5 < len((aws / "runs").read_text()) < 12
+
+
+@pytest.mark.parametrize(
+    ("code", "token", "has_ended"),
+    [("ExpiredToken", "t", True), ("InvalidAccessKeyId", "t", True), ("InvalidAccessKeyId", "", False)],
+)
+async def test_keys_are_given_up_after_a_whole_timeout_with_no_success(scripted, env, code, token, has_ended):
+    bucket, server = scripted(b"", env, AWS_SESSION_TOKEN=token)
+    client, expired, accepted = BucketClient(bucket, env, 3000), refusal(403, code), reply(etag='"e"')
+    seen = []
+    for answer in expired, expired, accepted, expired, expired, expired, accepted:
+        server.answer, env.skipped_s = lambda _, answer=answer: answer, env.skipped_s + 2000
+        await works(bucket)
+        seen.append(client.keys_error is not None)
+    assert seen == [False] * 5 + [has_ended, False]
+
+
+async def test_the_older_name_of_the_session_token_is_read(scripted):
+    bucket, server = scripted(reply(etag='"e"'), AWS_SECURITY_TOKEN="older")
+    assert await works(bucket)
+    assert server.requests[0].headers["x-amz-security-token"] == "older"
+
+
+def test_a_relative_config_file_outlasts_a_change_of_folder(tmp_path, monkeypatch):
+    (tmp_path / "config").write_text("[default]\nendpoint_url = http://127.0.0.1:1\n")
+    monkeypatch.chdir(tmp_path)
+    bucket = S3Bucket("s3://b/p", Environment(), KEYS | {"AWS_CONFIG_FILE": "config"})
+    monkeypatch.chdir("/")
+    assert bucket.twin().endpoint == "http://127.0.0.1:1"

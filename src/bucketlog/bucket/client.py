@@ -29,6 +29,7 @@ from bucketlog.bucket.interface import (
     Unknown,
 )
 from bucketlog.bucket.listing import look_up
+from bucketlog.bucket.replies import BAD_KEY_CODES
 from bucketlog.bucket.slowness import Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
@@ -218,8 +219,25 @@ class BucketClient:
     def was_denied(self) -> bool:
         return self.last_failure is not None and self.last_failure.hint is Hint.DENIED
 
+    @property
+    def keys_error(self) -> Unavailable | None:
+        """Why no wait is worth going on with: for a whole timeout, the only keys there can be have been expired."""
+        if not (expired_s := self.bucket.traffic.keys_expired_s) or expired_s < self.patience_s:
+            return None
+        return Unavailable(
+            "The AWS keys in this process's variables have expired, and nothing can renew them",
+            advice="Start it again with new keys, or with a profile or a role, whose keys are renewed.",
+        )
+
+    def require_keys(self) -> None:
+        """For a loop that would otherwise wait out any outage."""
+        if error := self.keys_error:
+            raise error
+
     def unavailable(self, what: str) -> Unavailable:
-        advice = "Check the AWS credentials and their permissions" if self.was_denied else "Try again"
+        code = self.last_failure.code if self.last_failure is not None else ""
+        is_about_keys = self.was_denied or code in ("NoCredentials", *BAD_KEY_CODES)
+        advice = "Check the AWS credentials and their permissions" if is_about_keys else "Try again"
         return Unavailable(f"Could not {what}{self.reason()}", advice=f"{advice}, or run `bucketlog doctor`.")
 
     def nothing_written(self, what: str = "reach the log") -> Unavailable:

@@ -97,6 +97,7 @@ class _Shared(msgspec.Struct):
     login_wait: LoginWait
     newest: _Held | None = None
     have_worked: bool = False
+    expired_since: float = math.inf  # with no request accepted since
 
 
 class Resolver:
@@ -110,7 +111,7 @@ class Resolver:
         self.settings: Settings | None = None
         self._named_region: str | None = None
         self._held = None if NAMED_PROFILE in environ else _from_variables(environ)
-        self.renewable = self._held is None
+        self.renewable = self._held is None  # a process's variables never change, but any other source may
         self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
         self._were_rejected = self._may_be_cached = False
         self._shared = _Shared(LoginWait(environ, env))
@@ -158,7 +159,13 @@ class Resolver:
 
     def accepted(self) -> None:
         self._shared.have_worked, self._denied_since = True, math.inf
+        self._shared.expired_since = math.inf
         self._shared.login_wait.end()
+
+    def expired(self) -> float:
+        """The bucket says that the keys have expired. For how long it has, or 0 if anything could renew them."""
+        self._shared.expired_since = min(self._shared.expired_since, now := self._env.now())
+        return 0.0 if self.renewable else now - self._shared.expired_since
 
     def rejected(self) -> None:
         """The bucket refused the keys: their source may have newer ones."""
@@ -333,4 +340,5 @@ def _from_variables(environ: Mapping[str, str]) -> Credentials | None:
     secret = environ.get("AWS_SECRET_ACCESS_KEY", "").strip()
     if bool(key_id) != bool(secret):
         raise InvalidInput("Only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set. Set both, or neither.")
-    return Credentials(key_id, secret, environ.get("AWS_SESSION_TOKEN", "").strip()) if key_id else None
+    token = environ.get("AWS_SESSION_TOKEN") or environ.get("AWS_SECURITY_TOKEN", "")
+    return Credentials(key_id, secret, token.strip()) if key_id else None

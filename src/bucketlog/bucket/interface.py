@@ -88,12 +88,15 @@ class Deleted(Struct, frozen=True):
 
 
 class Traffic(Struct):
-    """Counts the slow transfers: requests whose body, going either way, has been moving for over a second."""
+    """What a bucket's requests have met. The counts are of slow transfers, whose body has moved for over a second."""
 
     moved_bytes: int = 0
     under_way: int = 0
     ended: int = 0
     first_sent_at: float = 0.0  # of any request. The wait for keys and a connection before it says nothing of distance
+    keys_expired_s: float = (
+        0.0  # for how long keys that nothing can renew have been refused as expired, with no success
+    )
 
 
 class Bucket(Protocol):

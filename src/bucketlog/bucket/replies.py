@@ -20,7 +20,9 @@ ETAG = re.compile(r'"[!#-~]+"')
 
 _HINT_BY_STATUS = {409: Hint.RACED, 412: Hint.RACED, 429: Hint.THROTTLED, 503: Hint.THROTTLED}
 _HINT_BY_STATUS |= dict.fromkeys((301, 401, 403), Hint.DENIED)
-BAD_KEY_CODES = ("InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "InvalidTokenId", "ExpiredToken")
+_EXPIRED_CODES = "ExpiredToken", "TokenRefreshRequired"
+_UNKNOWN_KEY_CODES = "InvalidAccessKeyId", "InvalidToken", "InvalidTokenId"
+BAD_KEY_CODES = "SignatureDoesNotMatch", *_EXPIRED_CODES, *_UNKNOWN_KEY_CODES
 WRONG_REGION_CODES = (
     "PermanentRedirect",
     "AuthorizationHeaderMalformed",
@@ -136,6 +138,11 @@ def read_refusal(reply: Reply, text: str) -> Unknown:
         hint = Hint.FAILED
     detail = f"HTTP {reply.status} {code}: {_error_field(text, 'Message')}".rstrip(": ")
     return Unknown(hint, detail, reply.status, code)
+
+
+def means_expiry(refusal: Unknown, are_keys_temporary: bool) -> bool:
+    """A server may forget temporary keys once they have expired, as MinIO does."""
+    return refusal.code in _EXPIRED_CODES or (are_keys_temporary and refusal.code in _UNKNOWN_KEY_CODES)
 
 
 def bucket_region(reply: Reply) -> str:

@@ -41,6 +41,7 @@ from bucketlog.bucket.settings import (
     parse_location,
     proxy_for,
     server_name,
+    with_absolute_paths,
     with_profile,
 )
 from bucketlog.bucket.signing import signed_head
@@ -74,7 +75,7 @@ class S3Bucket:
         self.location = parse_location(url)
         self.url = self.location.url
         self._env = env
-        self._environ = dict(os.environ if environ is None else environ)
+        self._environ = with_absolute_paths(os.environ if environ is None else environ)
         endpoint_variable(self._environ)
         self._replication = ReplicationGuard(self._environ.get("BUCKETLOG_REPLICATION", ""))
         self._clock = BucketClock()
@@ -293,6 +294,7 @@ class S3Bucket:
         answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *resolved, key_path)
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
             self._resolver.accepted()
+            self.traffic.keys_expired_s = 0.0
         if not isinstance(answer, Unknown):
             self.server = reply.headers.get(b"server", b"").decode("latin-1")
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
@@ -304,7 +306,9 @@ class S3Bucket:
         refusal = replies.read_refusal(reply, credentials.redact(reply.body.decode(errors="replace")))
         if refusal.code in replies.BAD_KEY_CODES:
             self._resolver.rejected()
-            if refusal.code == "ExpiredToken" and self._resolver.may_be_renewed:
+        if replies.means_expiry(refusal, bool(credentials.token)):
+            self.traffic.keys_expired_s = self._resolver.expired()
+            if self._resolver.may_be_renewed:
                 return replace(refusal, hint=Hint.FAILED)
         if refusal.code == "AccessDenied":
             self._resolver.denied()

@@ -24,6 +24,13 @@ _PLAIN_SETTING = r"region|endpoint_url|ca_bundle|output|cli_\w+|aws_(access_key_
 _CREDENTIAL_SETTING = r"(role|sso|credential|login|web_identity|mfa)_\w+|source_profile|external_id|duration_seconds"
 _UNUSUAL_VARIABLES = ("AWS_USE_", "AWS_IGNORE_", "AWS_S3_", "AWS_DEFAULTS_MODE", "AWS_DEFAULT_PROFILE", "AWS_DATA_PATH")
 FILES = {"config": "AWS_CONFIG_FILE", "credentials": "AWS_SHARED_CREDENTIALS_FILE"}
+_PATH_VARIABLES = (
+    *FILES.values(),
+    "AWS_CA_BUNDLE",
+    "REQUESTS_CA_BUNDLE",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+)
 NAMED_PROFILE = "BUCKETLOG_NAMED_PROFILE"  # as by `--profile`, so it beats the keys and the role in variables
 _BEATS_A_PROFILE = "AWS_(DEFAULT_PROFILE|ENDPOINT_URL.*|(DEFAULT_)?REGION)"
 
@@ -87,6 +94,16 @@ def parse_location(url: str) -> Location:
     if prefix and any(segment in ("", ".", "..") for segment in prefix.split("/")):
         raise InvalidInput("The store's prefix has '//', '.' or '..' in it, which servers disagree about. Remove it.")
     return Location(bucket, f"{prefix}/" if prefix else "")
+
+
+def with_absolute_paths(environ: Mapping[str, str]) -> dict[str, str]:
+    """The files are read again later, when the program may be in another folder."""
+    kept = dict(environ)
+    for name in _PATH_VARIABLES:
+        if (path := kept.get(name)) and not path.startswith(("/", "~", "$")):
+            with suppress(FileNotFoundError):  # the current folder has been deleted
+                kept[name] = os.path.join(os.getcwd(), path)
+    return kept
 
 
 def with_profile(environ: Mapping[str, str], profile: str, keeps_server: bool) -> dict[str, str]:

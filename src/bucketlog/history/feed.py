@@ -77,6 +77,7 @@ class Feed(reading.Resumable[Batch]):
             except _RoundsGone:
                 is_lost = True
             except Unavailable as error:
+                self._checkout.client.require_keys()
                 logger.warning("the change feed is waiting for the bucket: %s", error)
                 await retry.pause(first_s=1)
 

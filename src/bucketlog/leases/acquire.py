@@ -189,6 +189,7 @@ class _Contender:
                     raise
                 continue
             except (Unavailable, OutcomeUnknown):
+                self._checkout.client.require_keys()
                 unproven_s = unproven_s or self._env.patience(0)
                 if not (self._is_worth_retrying(give_up_at) or unproven_s()):
                     raise

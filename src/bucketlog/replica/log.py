@@ -68,6 +68,7 @@ class Log:
         retry, denials = Retry(self._client.env), Denials(self._client, Action.READ)
         while not is_done() or self.replica.is_damaged:
             if not await self.poller.poll(whole=whole):
+                self._client.require_keys()
                 if denials.are_lasting:
                     raise self._client.unavailable(f"read {self._client.bucket.url}")
                 await retry.pause(first_s=0.1)

@@ -30,7 +30,7 @@ class Poller:
         self._client = client
         self._env = env = client.env
         self.schedule = Schedule(env.tuning, env.random, interval_s)
-        self.error: Error | None = None  # why the last poll could not be applied, if waiting will not help
+        self._error: Error | None = None
         self._children = Children()
         self._woken, self._landed = Flag(), Signal()
         self._is_dozing, self._roused = False, Signal()
@@ -41,6 +41,11 @@ class Poller:
         self._wholes = 0  # under way
         self._followers = 0
         self._took_s = 0.0, 0.0  # the last two polls
+
+    @property
+    def error(self) -> Error | None:
+        """Why the log cannot be followed, if waiting will not help."""
+        return self._error or self._client.keys_error
 
     # Demands
 
@@ -219,7 +224,7 @@ class Poller:
     async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, sent_at: float) -> None:
         succeeded = True
         try:
-            succeeded, self.error = await self._replica.read_head(whole), None
+            succeeded, self._error = await self._replica.read_head(whole), None
             if asked:
                 asked.set_result(succeeded)
         except Exception as error:
@@ -227,11 +232,12 @@ class Poller:
                 asked.set_exception(error)
             if not isinstance(error, Error):
                 raise
-            if not asked and str(error) != str(self.error):
+            if not asked and str(error) != str(self._error):
                 logger.warning("cannot follow the log: %s", error)
-            self.error = error
-            self._replica.changed.notify()
+            self._error = error
         finally:
+            if self.error:
+                self._replica.changed.notify()
             if asked:
                 asked.cancel()
             self._wholes -= whole

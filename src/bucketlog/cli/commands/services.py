@@ -47,6 +47,7 @@ async def follow(session: Session) -> None:
                     checkout.wake()
                 if isinstance(checkout.health.error, Diverged | NotRestored):  # only a person can mend these
                     raise checkout.health.error
+                checkout.client.require_keys()
             logs.event("stopped", signal=signal.Signals(signals[0]).name)
 
 
