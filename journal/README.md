@@ -30,6 +30,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [A round's budget](round-budget.md) | How one write is kept from harming others | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
+| [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
 | **Storage** | | |
 | [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
 | [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |
@@ -136,7 +137,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-47](bug-loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
 | [loss-48](bug-loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
 | [loss-49](bug-loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
-| [loss-50](bug-loss-50-lost-head.md) | lost head | partly fixed |
+| [loss-50](bug-loss-50-lost-head.md) | lost head | fixed |
 | [loss-51](bug-loss-51-stale-swap-on-minio.md) | stale swap on MinIO | fixed |
 | [loss-52](bug-loss-52-one-403-skips-the-test.md) | one 403 makes `join` skip its test of conditional writes | fixed |
 | [loss-53](bug-loss-53-second-recovery-changes-history.md) | the second run of `recover --to` takes the other history | fixed |
@@ -147,6 +148,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-58](bug-loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
 | [loss-59](bug-loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
 | [loss-60](bug-loss-60-cloned-server.md) | cloned server | partly fixed |
+| [loss-61](bug-loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
+| [loss-62](bug-loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
 | [wrong-01](bug-wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
 | [wrong-02](bug-wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
 | [wrong-03](bug-wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |
@@ -580,21 +583,21 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dusk-04](bug-dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
 | [ci-04](bug-ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
 | [again-21](bug-again-21-end-mark-stops-a-finished-move.md) | a `recover --to` that was refused or killed stops the store that a move then opens | fixed |
-| [again-22](bug-again-22-interrupted-recovery-stops-a-whole-store.md) | an interrupted `recover` stops a store whose newest `head` is then put back | partly fixed |
+| [again-22](bug-again-22-interrupted-recovery-stops-a-whole-store.md) | an interrupted `recover` stops a store whose newest `head` is then put back | fixed |
 | [again-24](bug-again-24-second-try-lets-a-late-write-be-saved.md) | after a second try of `recover --to`, the old place calls a write saved, and it is lost | fixed |
 | [again-25](bug-again-25-refused-recovery-stops-the-winner.md) | of two recoveries at once, the refused one stops the store | fixed |
-| [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | partly fixed |
+| [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | fixed |
 | [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | open |
 | [ci-05](bug-ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
 | [strict-01](bug-strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
 | [closer-01](bug-closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
-| [closer-02](bug-closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | open |
-| [closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | open |
+| [closer-02](bug-closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | not a bug |
+| [closer-04](bug-closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | fixed |
 | [final-21](bug-final-21-lease-ended-by-del.md) | a script whose `__del__` ends a lease can hang at exit | fixed |
 | [seal-01](bug-seal-01-discard-skips-a-throttled-end-mark.md) | `recover --discard` passes a late write when its end mark is throttled | fixed |
 | [seal-03](bug-seal-03-block-ended-at-exit-unfences.md) | a block that ends while Python is finalizing lets its programs go | fixed |
 | [seal-04](bug-seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |
-| [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | open |
+| [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | fixed |
 | [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |
 | [slots-01](bug-slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |
 | [tables-01](bug-tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |
