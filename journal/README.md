@@ -271,6 +271,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-29](bug-hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
 | [hang-30](bug-hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
 | [hang-31](bug-hang-31-closed-streams.md) | with its standard streams closed, a program's `db.work` never returns | fixed |
+| [hang-32](bug-hang-32-keys-that-cannot-be-renewed.md) | with expired keys that nothing can renew, a wait never ends | fixed |
 | [hang-33](bug-hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
 | [other-01](bug-other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](bug-other-02-gathered-large-commits.md) | gathered large commits | fixed |
@@ -354,6 +355,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-27](bug-lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
 | [lead-28](bug-lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
 | [lead-29](bug-lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
+| [lead-41](bug-lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
 | [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |

@@ -62,8 +62,8 @@ The last testers left these, all untried:
 - An attachment's upload can end with `Unavailable` on a 412 around a move.
 - Frequent blocking puts may starve an async import.
 - The pause after "cannot start" doubles for each slot.
-- Seen by hand, once each: the blocking `transact` raises `RuntimeError` for an async function while a loop runs; `AWS_SECURITY_TOKEN` is ignored.
-- A revert that c3467f6 made may not count as undoing its commit. A relative `AWS_CONFIG_FILE` may be lost at a `chdir`.
+- Seen by hand, once each: the blocking `transact` raises `RuntimeError` for an async function while a loop runs.
+- A revert that c3467f6 made may not count as undoing its commit.
 - A script that exits right after `db.work` can lose an unclosed file's buffer, perhaps through the stand-in's daemon thread.
 - A claim that lands just before its deadline gets no protection as a late claim.
 - The stand-in's `_keep_jobs` uses the grants that it read before its wait, which lasts up to a quarter of the TTL.
