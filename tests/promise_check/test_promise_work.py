@@ -182,7 +182,8 @@ def test_nothing_is_rounded_or_dropped_in_silence(world):
     world.run("a", "gc", "--keep-history", 3, code=2)
     world.run("a", "import", "-", "--format", "csv", "--key", "id", stdin="id,n\nr,1\nr,2\n", code=2)
     table = 'id\tname\nr1\t"Heavy duty shelf\nr2\tBolt\nr3\tRail 36"\n'
-    world.run("a", "import", "-", "--format", "tsv", "--key", "id", stdin=table)
+    world.run("a", "import", "-", "--format", "tsv", "--key", "id", stdin=table, code=2)
+    world.run("a", "import", "-", "--format", "tsv", "--key", "id", "--quoting", "none", stdin=table)
     assert [line["value"]["name"] for line in world.lines("a", "scan", "r")] == [
         '"Heavy duty shelf',
         "Bolt",
