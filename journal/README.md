@@ -29,6 +29,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Crowds](crowds.md) | How a burst begins without a collapse, how overload queues, and why each process posts for itself | |
 | [A round's budget](round-budget.md) | How one write is kept from harming others | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
+| [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
 | **Storage** | | |
@@ -536,7 +537,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wraps-02](bug-wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
 | [ci-01](bug-ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
 | [owed-03](bug-owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
-| [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | open |
+| [owed-04](bug-owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
 | [owed-05](bug-owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
 | [vault-06](bug-vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
 | [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
@@ -573,7 +574,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [vault-02](bug-vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
 | [vault-03](bug-vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
 | [twice-02](bug-twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
-| [twice-05](bug-twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | open |
+| [twice-05](bug-twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | fixed |
 | [again-23](bug-again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
 | [relief-01](bug-relief-01-blocked-job-never-ends.md) | after an outage, an async job with a timeout and a retry stays running for good | fixed |
 | [relief-02](bug-relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |

@@ -1,6 +1,6 @@
 # owed-04: a blocking write from a coroutine makes an async import or rewind fail
 
-State: open
+State: fixed
 
 Found by: a tester, a model. It came with 0.2.1.
 
@@ -13,4 +13,7 @@ import, a rewind or a move's turn is tried only once.
 Tried: Sending those again too. That caused twice-02, which is worse, and was undone. Sending them again only if the loop
 was blocked, not stopped, still undid a write from a signal's handler, or from a clean-up coroutine after Ctrl-C.
 
-Test: `test_a_blocking_write_on_its_loop_does_not_fail_a_reset`, in `tests/known_issues/test_open_stopped_loops.py`.
+Fix: An import or a rewind is sent again if its loop [has not stopped since the call began](stopped-loops.md). Ctrl-C
+stops it, whichever place the later write came from. A move's turn is no longer cancelled.
+
+Test: `test_a_blocking_write_on_its_loop_does_not_fail_a_reset`, in `tests/writer/test_stopped_loops.py`.

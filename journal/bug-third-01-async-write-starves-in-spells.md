@@ -16,3 +16,5 @@ Test: `test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_w
 `tests/writer/test_interruptions.py`.
 
 Limit: If that second sending is interrupted in turn, and nobody asks for its id, a blocking write does not wait for it.
+
+Later: The blocking write now [finishes the async one](stopped-loops.md), which ends that limit.

@@ -13,4 +13,6 @@ Fix: That fix is undone. The call raises `Unavailable`.
 
 Cost: owed-04 is open again. An ordinary write is still sent again: twice-05.
 
+Later: [Both are fixed](stopped-loops.md).
+
 Test: `test_a_reset_that_ctrl_c_left_on_a_loop_does_not_undo_a_later_write`, in `tests/writer/test_interruptions.py`.

@@ -1,6 +1,6 @@
 # twice-05: a put that Ctrl-C left on a loop lands after a later write
 
-State: open
+State: fixed
 
 Found by: a tester of the fixes, a model. 0.2.2 has it too.
 
@@ -15,5 +15,7 @@ as `write_ids` does. That mended a write from the `except` block, but not one fr
 coroutine. And a background task's put, which a graceful shutdown then waited for, raised `Unavailable` where it is now
 saved. So it was left out.
 
-Test: `test_a_put_that_ctrl_c_left_on_a_loop_does_not_land_after_a_later_write`, in
-`tests/known_issues/test_open_stopped_loops.py`.
+Fix: The later write [finishes the earlier one first](stopped-loops.md), so that is saved once, and in its order.
+
+Test: `test_a_put_that_ctrl_c_left_on_a_loop_does_not_land_after_a_later_write` and
+`test_wherever_a_loop_stops_its_write_lands_once_and_first_or_is_refused`, in `tests/writer/test_stopped_loops.py`.

@@ -23,7 +23,7 @@ from bucketlog.protocol.index import Configure
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
-from bucketlog.writer import doubts
+from bucketlog.writer import doubts, naming
 from bucketlog.writer.commit import Committer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -369,7 +369,7 @@ async def test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind(i
         swap, ids = world.bucket.inject("hold", "PUT", "head", client="a", count=1), []
 
         async def serve():
-            with doubts.witnessed_by(lambda id: not ids.append(id)):
+            with naming.witnessed_by(lambda id: not ids.append(id)):
                 await host.db.put("price", 1)
 
         host.spawn(serve())
@@ -378,7 +378,7 @@ async def test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind(i
         if is_rewound_after:
             await b.db.rewind(0)
         caller = await world.start("a")
-        with doubts.left_in_doubt(ids[-1]) as write:
+        with naming.left_in_doubt(ids[-1]) as write:
             await checkout_of(caller.db).take_over(write)
             with suppress(Conflict):
                 await caller.db.put("price", 1)
@@ -546,7 +546,7 @@ def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url
             monkeypatch.setattr(Replica, "swap", signal_as_it_is_sent)
             asyncio.run(main())
             assert under_way and set(under_way) <= set(decided)
-            assert blocking.get("k").value == ("stopped" if ends else "running")
+            assert [commit.changes[0].value for commit in blocking.log(key="k", after=0)] == ["running", "stopped"]
     finally:
         signal.signal(signal.SIGUSR1, before)
 

@@ -16,6 +16,7 @@ from typing import IO, TYPE_CHECKING, Any, Self, cast
 
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, open_grants, wait_s
+from bucketlog.api.ordering import ordered
 from bucketlog.api.results import (
     BucketStatus,
     Exported,
@@ -282,6 +283,7 @@ class AsyncDatabase(AsyncWrites):
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
         return await read_past_record(await self._past(commit), key)
 
+    @ordered
     async def revert(
         self, commit: int, *, skip_changed: bool = False, dry_run: bool = False, message: str = ""
     ) -> Reverted:
@@ -347,6 +349,7 @@ class AsyncDatabase(AsyncWrites):
         """The open grants at a current commit, or `offline` in the local copy, in order of kind and name."""
         return await open_grants(self._checkout, offline)
 
+    @ordered
     async def break_lease(self, name: str, *, generation: int | None = None, message: str = "") -> LeaseInfo | None:
         """Commit that the holder may save nothing more, and stop its renewals. The lease is free a TTL later.
 
@@ -396,6 +399,7 @@ class AsyncDatabase(AsyncWrites):
         """The queues of jobs."""
         return AsyncQueues(self)
 
+    @ordered
     async def apply(
         self,
         functions: Mapping[str, JobFunction | JobDefinition] | None = None,
@@ -451,6 +455,7 @@ class AsyncDatabase(AsyncWrites):
 
     # Files and upkeep
 
+    @ordered
     async def import_file(
         self,
         file: str | os.PathLike[str] | IO[bytes],
@@ -521,6 +526,7 @@ class AsyncDatabase(AsyncWrites):
 
         return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
 
+    @ordered
     async def gc(
         self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
     ) -> Collection:
@@ -549,6 +555,7 @@ class AsyncDatabase(AsyncWrites):
             fences=ambient_fences(self._checkout),
         )
 
+    @ordered
     async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
         """Commit how many polls a second all the store's machines may send together. None goes back to the default."""
         from bucketlog.maintenance.census import MARKERS, counted
@@ -575,6 +582,7 @@ class AsyncDatabase(AsyncWrites):
 
         return await (verify_bucket(self._checkout, progress) if bucket else verify_checkout(self._checkout))
 
+    @ordered
     async def rewind(self, to: int, *, message: str = "") -> Saved:
         """Commit the records as they were at commit `to`, as a new lineage. Leases and jobs are not rewound.
 

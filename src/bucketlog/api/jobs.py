@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from bucketlog.api.ordering import ordered
 from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
@@ -30,6 +31,7 @@ class AsyncJobLedger:
     def __init__(self, database: AsyncWrites) -> None:
         self._database = database
 
+    @ordered
     async def submit(
         self,
         name: str,
@@ -152,6 +154,7 @@ class AsyncJobLedger:
 
         return await self._change(id, cancel)
 
+    @ordered
     async def retry(self, id: str) -> Job | None:
         """Make a failed, lost or cancelled job pending again."""
         from bucketlog.jobs.manage import retry
@@ -159,6 +162,7 @@ class AsyncJobLedger:
         await self._wait_while_stopping(id)
         return await self._change(id, retry)
 
+    @ordered
     async def delete(self, id: str, *, dry_run: bool = False) -> bool:
         """Remove a job that has ended, with its arguments and output. False if the ledger does not hold it.
 
@@ -224,6 +228,7 @@ class AsyncJobLedger:
 
         return await self._change_many(retry, state, name, since, id_prefix, dry_run)
 
+    @ordered
     async def _change_many(
         self,
         change: JobEdit,
@@ -269,6 +274,7 @@ class AsyncJobLedger:
             position = await checkout.wait_for_round(sleeper.passed.round, left_s())
         return job
 
+    @ordered
     async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import model
         from bucketlog.jobs.manage import changing

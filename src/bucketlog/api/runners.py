@@ -6,6 +6,7 @@ import builtins
 from functools import partial
 from typing import TYPE_CHECKING
 
+from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.leases.fences import ambient_fences
 
@@ -25,6 +26,7 @@ class AsyncRunners:
 
         return await call(self._database._checkout)
 
+    @ordered
     async def drain(self, name: str) -> builtins.list[str]:
         """Tell a runner to finish its jobs and exit, or with USER@HOST all of those there. Gives their names."""
         from bucketlog.jobs.model import MAX_ID_BYTES, require_label
@@ -62,6 +64,7 @@ class AsyncQueues:
         """False if it was not paused."""
         return await self._set(name, is_paused=False)
 
+    @ordered
     async def _set(self, name: str, is_paused: bool) -> bool:
         from bucketlog.jobs.model import require_label
         from bucketlog.jobs.queues import pausing

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import InvalidInput
 
@@ -30,6 +31,7 @@ class AsyncScheduleBook:
         checkout = self._database._checkout
         return await checkout.read(lambda view: Planner(checkout, view).listing(), self._database._max_staleness)
 
+    @ordered
     async def apply(
         self,
         functions: Mapping[str, JobFunction | JobDefinition] | None = None,
@@ -54,6 +56,7 @@ class AsyncScheduleBook:
         jobs = find_definitions(checkout.folder.parent, self._opened_at, config, functions)
         return await change(checkout, lambda plan: plan.applying(jobs, chosen, prune), "apply schedules", dry_run)
 
+    @ordered
     async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Submit none of its slots until it is resumed. None if the store has no such schedule."""
         from bucketlog.jobs.model import require_label
@@ -64,6 +67,7 @@ class AsyncScheduleBook:
         changes = await change(self._database._checkout, lambda plan: plan.switching(name, "paused"), message, dry_run)
         return next(iter(changes), None)
 
+    @ordered
     async def resume(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Go on from now, without the slots that passed meanwhile. None if the store has no such schedule."""
         from bucketlog.jobs.model import require_label

@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
+from bucketlog.api.ordering import ordered
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
@@ -54,6 +55,7 @@ class AsyncWrites:
         """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
         return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
 
+    @ordered
     async def delete_prefix(
         self, prefix: str, *, message: str = "", on_step: Callable[[Saved], object] | None = None
     ) -> Saved:
@@ -84,6 +86,7 @@ class AsyncWrites:
         low, high = (None if bound is None else {key: bound} for bound in (at_least, at_most))
         return (await self.commit(add={key: amount}, at_least=low, at_most=high, message=message)).totals[key]
 
+    @ordered
     async def commit(
         self,
         *,
@@ -120,6 +123,7 @@ class AsyncWrites:
 
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 
+    @ordered
     async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
         """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
 

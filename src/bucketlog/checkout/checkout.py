@@ -34,6 +34,7 @@ from bucketlog.replica.residence import require_format
 from bucketlog.replica.restore import restore, view_at
 from bucketlog.replica.tidying import keep_compact
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
+from bucketlog.writer.calls import earlier_runs
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.order import behind_interrupted
@@ -42,6 +43,7 @@ from bucketlog.writer.pending import CLOSED, Fence
 if TYPE_CHECKING:
     from bucketlog.writer.commit import Committer
     from bucketlog.writer.driver import Writer
+    from bucketlog.writer.sequencer import Sequencer
 
 T = TypeVar("T")
 
@@ -132,6 +134,12 @@ class Checkout:
         committer = Committer(self.client, self._local, self._log, self._doubts)
         committer.is_closed = self._is_closing
         return committer
+
+    @cached_property
+    def _sequencer(self) -> "Sequencer":
+        from bucketlog.writer.sequencer import Sequencer
+
+        return Sequencer(self.client, self._committer, self._doubts, self._replica.spares, self._require_writable)
 
     @property
     def _writer(self) -> "Writer | None":
@@ -382,11 +390,7 @@ class Checkout:
             with on_clock(slowest(clocks)):
                 if self._marks:
                     await self._after_marks(timeout_s or self.timeout_s)
-                await self.require_home()
-                if self._access.is_doubted:
-                    await self._access.require()
-                self._local.owed.prepare()
-                return self._noted(await self._committer.commit(request, fences, timeout_s or self.timeout_s, large))
+                return self._noted(await self._sequencer.commit(request, fences, timeout_s or self.timeout_s, large))
         except OutcomeUnknown:
             if self.client.was_denied:
                 with suppress(DiskError):
@@ -394,6 +398,12 @@ class Checkout:
             raise
         finally:
             borrowing_writes.pop(write, None)
+
+    async def _require_writable(self) -> None:
+        await self.require_home()
+        if self._access.is_doubted:
+            await self._access.require()
+        self._local.owed.prepare()
 
     def _noted(self, saved: Decision) -> Decision:
         """A write is called saved only once none of the checkout's processes can read past it."""
@@ -435,6 +445,8 @@ class Checkout:
         "there is nothing to do" takes its place in the caller's order of writes as a commit does.
         """
         await behind_interrupted(self.client, self.folder, self.timeout_s)
+        if earlier_runs():
+            await self._sequencer.behind_earlier_calls(self.timeout_s)
         if self._doubts.ids():
             await self.require_home()
             await self._committer.settle_doubts(self.timeout_s)

@@ -17,7 +17,7 @@ from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end, shared_prefix
 from bucketlog.tasks import Flag
-from bucketlog.writer.doubts import as_errand
+from bucketlog.writer.naming import as_errand
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
 TICKETS = SYSTEM + b"turns/"

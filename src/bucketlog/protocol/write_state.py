@@ -76,6 +76,15 @@ class WriteState:
         self.error: Error | None = None  # why it was withdrawn or given up
         self.witness: Callable[[bytes], bool] | None = None  # must accept an id before anything is sent under it
         self.note_id: Callable[[bytes], None] | None = None  # nothing is sent under an id for which it raises
+        self.check: Callable[[], None] | None = None  # once it raises, the write is withdrawn when nothing can land
+
+    @staticmethod
+    def sent_as(id: bytes) -> "WriteState":
+        """One that somebody else may have sent under that id."""
+        write = WriteState()
+        write.id = id
+        write.note_sent(window_of(id)[-1])
+        return write
 
     @property
     def may_land(self) -> bool:
@@ -95,13 +104,15 @@ class WriteState:
         """Make an unsent write valid for the round after `at`."""
         if self.stage is Stage.UNSENT and (self.seen is None or self.seen.round <= at.round):
             self.seen = at
-            if self.id in (b"", self.cancelled_id) or at.round + 1 not in window_of(self.id):
-                self.id = new_id()
-                try:
+            try:
+                if self.id in (b"", self.cancelled_id) or at.round + 1 not in window_of(self.id):
+                    self.id = new_id()
                     if self.note_id:
                         self.note_id(self.id)
-                except Error as error:
-                    return self.withdraw(error)
+                if self.check:
+                    self.check()
+            except Error as error:
+                return self.withdraw(error)
             if self.witness and not self.witness(self.id):
                 self.withdraw(Error("Its caller has gone, so nothing was written."))
 

@@ -16,7 +16,6 @@ from bucketlog.errors import (
     Error,
     HistoryGone,
     InvalidInput,
-    LeaseLost,
     NotLive,
     OutcomeUnknown,
     Unavailable,
@@ -28,25 +27,19 @@ from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, enc
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
-from bucketlog.protocol.records import MAX_VALUE_BYTES, Writes, show_key
+from bucketlog.protocol.records import Writes
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.clones import CloneUntested
 from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
-from bucketlog.writer.doubts import (
-    Doubts,
-    as_errand,
-    enlist,
-    name_in,
-    name_in_current_error,
-    naming_to_awaiters,
-    naming_writes,
-)
+from bucketlog.writer.calls import Claim
+from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
-from bucketlog.writer.order import in_callers_order
-from bucketlog.writer.pending import CLOSED, SETTLED, Fence, Write
+from bucketlog.writer.naming import as_errand, enlist, name_in, name_in_current_error, naming_writes
+from bucketlog.writer.pending import CLOSED, Fence, Write
+from bucketlog.writer.verdicts import refusal, with_effects
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
@@ -54,6 +47,8 @@ _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _SERIES_LOOK_S = 1.5
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
+
+_large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
 
 
 class Committer:
@@ -72,42 +67,28 @@ class Committer:
         self._large_places = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
         self._under_way = 0
         self._decided, self._decided_at = 0, -math.inf
-        self._large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
         self.is_closed = False
 
-    async def commit(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None = None
-    ) -> Decision:
-        """The decision if the request was accepted; otherwise it raises.
+    async def commit(self, request: Request, claim: Claim, timeout_s: float) -> Decision:
+        """The decision if the request was accepted; otherwise it raises."""
+        self._under_way += 1
+        try:
+            return await self._commit_in_line(request, claim.commit.fences, timeout_s, claim)
+        finally:
+            self._under_way -= 1
 
-        Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
-        """
-        with naming_to_awaiters():
-            async with in_callers_order(self._client, self._doubts.checkout_folder, timeout_s):
-                decision = await self._commit_through_outages(request, fences, timeout_s, large)
-            await self._replica.spares.wait_if_exit_will_not(decision.round)
-            return decision
-
-    async def _commit_through_outages(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
-    ) -> Decision:
-        while True:
-            generations = [fence.generation for fence in fences]
-            self._under_way += 1
-            try:
-                return await self._commit_in_line(request, fences, timeout_s, large)
-            except (LeaseLost, Unavailable, OutcomeUnknown) as error:
-                if not any([await fence.goes_on_after(old) for fence, old in zip(fences, generations, strict=True)]):
-                    raise
-                if isinstance(error, OutcomeUnknown):
-                    try:
-                        decision = await self.outcome(bytes.fromhex(error.id), timeout_s)
-                    except Error:  # which might pass for "nothing was written"
-                        raise error from None
-                    if decision and decision.verdict <= Verdict.EDITED:
-                        return await self._with_logged_effects(decision, request, error)
-            finally:
-                self._under_way -= 1
+    async def saved(
+        self, doubt: OutcomeUnknown, request: Request, timeout_s: float, large: LargeWrite | None = None
+    ) -> Decision | None:
+        """As `commit` would have given it, or None if it never will be saved. Raises the doubt if that remains."""
+        if large:
+            _large_in_doubt[doubt] = large
+        try:
+            decision = await self.outcome(bytes.fromhex(doubt.id), timeout_s)
+        except Error:  # which might pass for "nothing was written"
+            raise doubt from None
+        is_saved = decision and decision.verdict <= Verdict.EDITED
+        return await self._with_logged_effects(decision, request, doubt) if decision and is_saved else None
 
     async def adopt(self, decision: Decision, request: Request) -> Decision:
         """As `commit` would have given it, had this process sent the request."""
@@ -120,7 +101,7 @@ class Committer:
             [[frame]] = [frames async for frames in self._log.rounds(decision.round - 1, decision.round)]
         except Error:  # which would pass for "nothing was written"
             raise doubt from None
-        return _with_effects(decision, request, inline_writes(frame, decision.commit), self._large_in_doubt.get(doubt))
+        return with_effects(decision, request, inline_writes(frame, decision.commit), _large_in_doubt.get(doubt))
 
     async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
         """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
@@ -227,8 +208,9 @@ class Committer:
         return await self._log.find_decision(id, after, through)
 
     async def _commit_in_line(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, claim: Claim
     ) -> Decision:
+        large = claim.commit.large
         takes_a_round = large is None and self._is_large(request)
         async with (
             self._in_line(self._large_places, timeout_s) if takes_a_round else nullcontext(),
@@ -242,12 +224,11 @@ class Committer:
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
             if isinstance(large, LargeWrite):
-                await self._sleep_until(await self._announce(*large.download))
-                decision = await self._decide(Write(request, fences, self._replica.requests.count, large), timeout_s)
+                decision = await self._commit_prepared(request, claim, timeout_s, large)
             else:
-                decision = await self._commit(request, fences, timeout_s, large)
+                decision = await self._commit(request, claim, timeout_s, large)
         if decision.verdict > Verdict.EDITED:
-            raise _refusal(decision, request)
+            raise refusal(decision, request)
         return decision
 
     @asynccontextmanager
@@ -263,16 +244,22 @@ class Committer:
     def _is_large(self, request: Request) -> bool:
         return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
 
-    async def _commit(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, untouched: Untouched | None
-    ) -> Decision:
-        tuning, preparations = self._env.tuning, 0
-        is_large = self._is_large(request) or bool(untouched)
-        is_first, cancelled_id, patched = True, b"", PatchedAhead(tuning)
-        write: Write | None = None
+    async def _commit_prepared(self, request: Request, claim: Claim, timeout_s: float, large: LargeWrite) -> Decision:
+        claim.check()
+        await self._sleep_until(await self._announce(*large.download))
+        left_s = self._env.patience(timeout_s)
         while True:
-            if write and write.is_named:
-                raise Unavailable(SETTLED)
+            claim.attach(write := Write(request, claim.commit.fences, self._replica.requests.count, large))
+            decision = await self._decide(write, timeout_s)
+            if decision.verdict is not Verdict.CANCELLED or not left_s():  # by a write that blocked its loop
+                return decision
+
+    async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
+        tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
+        is_large = self._is_large(request) or bool(untouched)
+        is_first, patched = True, PatchedAhead(tuning)
+        while True:
+            claim.check()
             try:
                 if is_large or request.writes.size() >= tuning.attachment_bytes:
                     synced = await self._synced(timeout_s)
@@ -282,12 +269,12 @@ class Committer:
                     write = self._write(*await self._attach(request, request.writes, at), fences)
                 else:
                     write = Write(request, fences, self._replica.requests.count)
-                write.cancelled_id = cancelled_id
+                claim.attach(write)
                 attachment, large = write.request.attachment if write.request else "", write.large
                 try:
                     decision = await self._decide(write, timeout_s)
                 except OutcomeUnknown as doubt:
-                    self._large_in_doubt[doubt] = large
+                    _large_in_doubt[doubt] = large
                     if saved := await self._saved_in_collected_round(write, request, doubt, timeout_s):
                         return saved
                     if write.request is None:
@@ -305,7 +292,6 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
-            cancelled_id = write.id if decision.verdict is Verdict.CANCELLED else write.cancelled_id
             if decision.verdict is Verdict.TOO_COSTLY and not is_large:
                 is_large = True
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:
@@ -313,7 +299,7 @@ class Committer:
             elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
                 is_first = False  # the reset may have come before the call
             elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
-                return _with_effects(decision, request, write.written(), large)
+                return with_effects(decision, request, write.written(), large)
             elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout
                 return decision
 
@@ -324,12 +310,7 @@ class Committer:
         if not isinstance(doubt.__cause__, HistoryGone):
             raise doubt
         with naming_writes(write):
-            try:
-                decision = await self.outcome(write.id, timeout_s)
-            except Error:
-                raise doubt from None
-            is_saved = decision and decision.verdict <= Verdict.EDITED
-            return await self._with_logged_effects(decision, request, doubt) if decision and is_saved else None
+            return await self.saved(doubt, request, timeout_s)
 
     async def _prepare(
         self,
@@ -469,7 +450,7 @@ class Committer:
         if not write.has_ended:
             write.give_up(Error("The write was interrupted."))
         retrieve_failure(write.result)
-        write.note_id = None
+        write.note_id = write.check = None
         self._doubts.note_end(write)
         if is_interrupted and not self.is_closed:
             self._settle(write.id, write.seen)
@@ -477,43 +458,3 @@ class Committer:
 
 class _NeverDecided(Error):
     pass
-
-
-def _with_effects(
-    decision: Decision, request: Request, written: dict[bytes, bytes | None], large: LargeWrite | None = None
-) -> Decision:
-    """Only the round says what an add came to, and what lay under a prefix."""
-    named = set(request.writes.keys)
-    deleted = sum(value is None and key not in named for key, value in written.items())
-    deleted += large.deleted if isinstance(large, LargeCommit) else 0
-    return replace(decision, totals={key: written[key] for key, _ in request.adds}, deleted=deleted)
-
-
-def _refusal(decision: Decision, request: Request) -> Error:
-    key = None if decision.key is None else show_key(decision.key)
-    match decision.verdict:
-        case Verdict.CONFLICT if decision.key and (faults := _faults(decision.key, request)):
-            return Conflict(f"{key!r} {faults}, so nothing was written.", key)
-        case Verdict.CONFLICT if key is not None:
-            return Conflict(f"{key!r} is not as expected, so nothing was written. Read it again and retry.", key)
-        case Verdict.CONFLICT:
-            return Conflict("The log has moved on, so nothing was changed. Try again.")
-        case Verdict.LEASE_LOST:
-            return LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
-        case Verdict.OLD_LINEAGE:
-            return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
-        case Verdict.NOT_A_NUMBER:
-            return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
-        case Verdict.MALFORMED:
-            return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
-        case _:
-            return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
-
-
-def _faults(key: bytes, request: Request) -> str:
-    """The log names only the key, so this gives each rule on it that may have failed. Empty if it is only expected."""
-    faults = [f"would be below {bound.decode()}" for bounded, bound in request.at_least if bounded == key]
-    faults += [f"would be above {bound.decode()}" for bounded, bound in request.at_most if bounded == key]
-    faults += [f"would have over {MAX_VALUE_BYTES:,} bytes" for patched, _ in request.patches if patched == key]
-    expected = ["is not as expected" for expected, _ in request.expect if faults and expected == key]
-    return " or ".join(expected + faults)

@@ -1,190 +1,19 @@
-"""Writes that ended while they might still land: how callers learn their ids, and how later writes stay behind them."""
+"""The ids of a checkout's writes that may still land, kept on disk so that later writes can stay behind them."""
 
-import asyncio
 import fcntl
 import os
-import sys
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from traceback import walk_tb
 from weakref import WeakSet
 
-from bucketlog.errors import DiskError, Error, OutcomeUnknown, Unfinished
+from bucketlog.errors import DiskError
 from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, try_lock, unusable
-from bucketlog.protocol.frames import ID_BYTES, Verdict
-from bucketlog.protocol.proposals import window_of
-from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
-from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
-from bucketlog.writer.order import blocked_loop
+from bucketlog.protocol.frames import ID_BYTES
+from bucketlog.protocol.write_state import Stage
 from bucketlog.writer.pending import Write
 
-_NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
 _NO_ID = bytes(ID_BYTES)
-_INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
-
-_calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
-_is_errand: ContextVar[bool] = ContextVar("bucketlog_errand", default=False)
-_witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
-
-
-@contextmanager
-def naming_writes(write: WriteState | None = None) -> Iterator[None]:
-    """If the block is interrupted, the exception names the writes made within it that are saved or may be."""
-    writes: deque[WriteState] = deque(maxlen=_NAMED_WRITES)
-    token = _calls.set((*_calls.get(), writes))
-    if write:
-        enlist(write)
-    try:
-        yield
-    except BaseException as error:
-        name_in(error, list(writes))
-        raise
-    finally:
-        writes.clear()  # tasks that were started within it have a copy of the context
-        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
-            _calls.reset(token)
-
-
-@contextmanager
-def naming_to_awaiters() -> Iterator[None]:
-    """Like `naming_writes`, around one commit. It also names it to those who await this task and may drop its news."""
-    with naming_writes():
-        calls = _calls.get()
-        try:
-            yield
-        except _INTERRUPTIONS as error:
-            if not _is_errand.get():
-                tell_cancellers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
-                if isinstance(error.__context__, KeyboardInterrupt | SystemExit):  # `asyncio.run` is ending its tasks
-                    name_in(error.__context__, calls[-1])
-            raise
-        if not _is_errand.get() and _is_whole_task():
-            tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
-
-
-def _is_whole_task() -> bool:
-    """Whether the task is a call of the API and no more, so that none of the user's code hears how it ends."""
-    frame = first_frame(task) if (task := asyncio.current_task()) else None
-    return frame is not None and frame.f_globals.get("__package__") == "bucketlog.api"
-
-
-def name_in_current_error(writes: Iterable[WriteState]) -> None:
-    """For writes that end because an interruption is closing their database."""
-    if isinstance(error := sys.exception(), _INTERRUPTIONS):
-        name_in(error, writes)
-
-
-def enlist(write: WriteState) -> None:
-    """Tell the blocks around it of a write, before it is sent."""
-    write.is_errand = _is_errand.get()
-    if witness := _witness.get():
-        witness(write)
-    for call in _calls.get():
-        call.append(write)
-
-
-@contextmanager
-def as_errand() -> Iterator[None]:
-    """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
-    token, errand_token = _calls.set(()), _is_errand.set(True)
-    try:
-        yield
-    except BaseException as error:
-        vars(error).pop(IDS, None)
-        vars(error).pop("__notes__", None)
-        raise
-    finally:
-        with suppress(ValueError):  # as in `naming_writes`
-            _calls.reset(token)
-            _is_errand.reset(errand_token)
-
-
-@contextmanager
-def witnessed_by(tell: Callable[[bytes], bool]) -> Iterator[None]:
-    """For one commit that is made for another process. It is sent only under ids of which `tell` has said True.
-
-    Only the last of those can be saved. If the block ends knowing that it is not, `tell` is given an empty one.
-    """
-    writes: list[WriteState] = []
-
-    def witness(write: WriteState) -> None:
-        if not write.id:  # one that has an id already only settles an earlier write
-            write.witness = tell
-            writes.append(write)
-
-    token = _witness.set(witness)
-    try:
-        yield
-    finally:
-        _witness.reset(token)
-        if writes and not any(map(_may_be_saved, writes)):
-            tell(b"")
-
-
-@contextmanager
-def left_in_doubt(id: bytes) -> Iterator[WriteState]:
-    """The write that another process may have sent for this one. No error says "nothing was written" until it is so."""
-    write = WriteState()
-    write.id = id
-    write.note_sent(window_of(id)[-1])
-    with naming_writes(write):
-        try:
-            yield write
-        except Error as error:
-            if _may_be_saved(write) and not isinstance(error, OutcomeUnknown):
-                raise in_doubt(id, Error(error.problem.replace("Nothing was written", "").strip(". ") + ".")) from error
-            raise
-
-
-def write_ids(error: BaseException) -> list[str]:
-    """The ids of the writes that may be saved although their call raised `error`. `db.outcome` settles each.
-
-    It takes a `KeyboardInterrupt`, a `CancelledError`, the `TimeoutError` of `asyncio.timeout`, or any other.
-    """
-    if isinstance(error, Error):
-        return [error.id] if isinstance(error, OutcomeUnknown) else list(getattr(error, IDS, ()))
-    if isinstance(error, KeyboardInterrupt | SystemExit):  # `run_until_complete` leaves its tasks as they were
-        loops = passed_through(error)
-        left = [it for each in _all_locking() for it in each.callers_writes if it.result.get_loop() in loops]
-        name_in(error, left)
-        for write in filter(_may_be_saved, left):
-            write.is_named = True
-    ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
-    if isinstance(error, BaseExceptionGroup):
-        ids += [id for member in error.exceptions for id in write_ids(member)]
-    if not ids and error.__cause__:
-        ids = write_ids(error.__cause__)
-    if isinstance(error, KeyboardInterrupt) and isinstance(error.__context__, asyncio.CancelledError):
-        ids += write_ids(error.__context__) if _is_from_asyncio(error) else []  # `asyncio.run` raises it instead
-    return list(dict.fromkeys(ids))
-
-
-def _is_from_asyncio(error: BaseException) -> bool:
-    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
-    return bool(frames) and frames[-1].f_globals.get("__package__") == "asyncio"
-
-
-def _may_be_saved(write: WriteState) -> bool:
-    if write.decision:
-        return write.decision.verdict <= Verdict.EDITED
-    return write.may_land or write.stage is Stage.UNKNOWN
-
-
-def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
-    """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
-    if isinstance(error, Error) and not isinstance(error, Unfinished):
-        return
-    named: list[str] = vars(error).setdefault(IDS, [])
-    for write in filter(_may_be_saved, writes):
-        if (id := write.id.hex()) not in named:
-            named.append(id)
-            if write.decision:
-                error.add_note(f"A write was saved first, as commit {write.decision.commit}.")
-            elif not isinstance(error, Unfinished):  # whose message says how to finish: an id settles only one step
-                error.add_note(f"A write may or may not be saved: `bucketlog outcome {id}` settles it.")
 
 
 class Doubts:
@@ -209,7 +38,7 @@ class Doubts:
 
     def ids(self) -> list[bytes]:
         self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        ids = dict(self._own) | dict.fromkeys(self.under_way.standing_still())
+        ids = dict(self._own)
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
@@ -243,21 +72,6 @@ class _UnderWay:
     @property
     def callers_writes(self) -> list[Write]:
         return [write for write in self.writes if not write.is_errand]
-
-    def standing_still(self) -> list[bytes]:
-        """What this process's other databases of the checkout have sent from a loop that is blocked or has stopped.
-
-        A write that is cancelled in vain is sent again, and then left alone, or it could starve.
-        """
-        twins = [each for each in _all_locking() if each is not self and each._name == self._name]
-        ids = []
-        for write in (it for each in twins for it in each.writes):
-            id, loop = write.id, write.result.get_loop()
-            is_due = write.is_named or write.result.cancelled() or write.cancelled_id in (b"", id)
-            if id and is_due and (loop is blocked_loop() or not loop.is_running()):
-                write.cancelled_id = id
-                ids.append(id)
-        return ids
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
@@ -307,12 +121,6 @@ class _UnderWay:
         self._file, self._file_name = file, name
         _locking.add(self)
         return file
-
-
-def _all_locking() -> list[_UnderWay]:
-    while True:
-        with suppress(RuntimeError):  # another thread has added one
-            return list(_locking)
 
 
 def _in_forked_child() -> None:

@@ -2,8 +2,8 @@
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Final
@@ -11,7 +11,7 @@ from typing import Final
 from bucketlog.bucket.client import BucketClient
 
 CANCELLATION_TURNS: Final = 6  # of the loop. A cancellation takes one to pass each `wait_for` or `TaskGroup`
-_CHECK_S: Final = 0.01
+CHECK_S: Final = 0.01
 
 
 class BlockingCall:
@@ -60,29 +60,39 @@ def blocked_loop() -> asyncio.AbstractEventLoop | None:
     return call._blocked_loop if (call := _call.get()) else None
 
 
+def stands_still(loop: asyncio.AbstractEventLoop) -> bool:
+    """Whether its tasks may make no progress for as long as this one waits."""
+    return loop is not asyncio.get_running_loop() and (loop is blocked_loop() or not loop.is_running())
+
+
 async def behind_interrupted(client: BucketClient, folder: Path, timeout_s: float) -> None:
     """Afterwards each write that the caller had interrupted has ended, so that any doubt of it is noted."""
     if (call := _call.get()) and (interrupted := call._hold_interrupted(folder)):
         await _wait_while(lambda: any(folder in each._writing for each in interrupted), client, timeout_s)
-    for _ in range(CANCELLATION_TURNS):
-        await asyncio.sleep(0)
+    loop = asyncio.get_running_loop()
+    _count_down(loop, has_passed := loop.create_future(), CANCELLATION_TURNS)
+    await has_passed
 
 
-@asynccontextmanager
-async def in_callers_order(client: BucketClient, folder: Path, timeout_s: float) -> AsyncIterator[None]:
-    """Around a commit."""
+def _count_down(loop: asyncio.AbstractEventLoop, has_passed: asyncio.Future[None], turns: int) -> None:
+    """It is cheaper than `sleep(0)`, which wakes the caller's whole stack each time. The waking is the last turn."""
+    if turns > 1:
+        loop.call_soon(_count_down, loop, has_passed, turns - 1)
+    elif not has_passed.done():
+        has_passed.set_result(None)
+
+
+async def in_callers_order(client: BucketClient, folder: Path, timeout_s: float) -> AbstractContextManager[object]:
+    """Gives the block in which to commit. Enter it at once."""
     await behind_interrupted(client, folder, timeout_s)
     if (call := _call.get()) is None or call.task is not asyncio.current_task():
-        yield
-        return
+        return nullcontext()
     while True:
-        call._writing.append(folder)  # before it looks, since the handler's database may have another thread
-        try:
+        with ExitStack() as writing:
+            call._writing.append(folder)  # before it looks, since the handler's database may have another thread
+            writing.callback(call._writing.remove, folder)
             if folder not in call._held:
-                yield
-                return
-        finally:
-            call._writing.remove(folder)
+                return writing.pop_all()
         await _wait_while(lambda: folder in call._held, client, timeout_s)
 
 
@@ -91,4 +101,4 @@ async def _wait_while(condition: Callable[[], bool], client: BucketClient, timeo
     while condition():
         if not left_s():
             raise client.nothing_written("keep a signal handler's write and the call that it interrupted in order")
-        await asyncio.sleep(_CHECK_S)
+        await asyncio.sleep(CHECK_S)

@@ -9,7 +9,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Error, HistoryGone, LeaseLost, Unavailable
+from bucketlog.errors import Error, HistoryGone, LeaseLost
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, inline_writes
 from bucketlog.protocol.judge import Judge
@@ -21,7 +21,6 @@ from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import Errand
 
 CLOSED = "This database is closed. Open it again."
-SETTLED = "Nothing was written. The write was interrupted, and has been settled since."
 
 _LONGEST_WINDOWS = 16
 
@@ -60,7 +59,6 @@ class Write(WriteState, Errand):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
-        self.is_named = False  # its caller has its id, so it may not be sent again
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
@@ -167,8 +165,6 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
-            if write.stage is Stage.UNSENT and write.is_named:
-                write.withdraw(Unavailable(SETTLED))
             if write.stage is Stage.UNSENT and write.request:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before

@@ -60,7 +60,7 @@ from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.resets import recovery
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.standing import examine
-from bucketlog.writer import doubts
+from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeCommit
@@ -184,14 +184,14 @@ def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, winding, since, now):
 
 
 @plant(Committer, "_commit_in_line", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
-async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences, timeout_s, large):
+async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences, timeout_s, claim):
     env = committer._env
     if fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
         left_s = env.patience(timeout_s)
         while left_s():
             await asyncio.sleep(left_s())
         raise Unavailable("It was never sent.")
-    return await commit(committer, request, fences, timeout_s, large)
+    return await commit(committer, request, fences, timeout_s, claim)
 
 
 @plant(
@@ -521,7 +521,7 @@ def a_timeout_is_reported_as_not_written(give_up, write, cause):
     give_up(write, cause)
 
 
-@plant(doubts, "_may_be_saved", breaks=["refused write applied"], needs=["impatient reset"])
+@plant(naming, "_may_be_saved", breaks=["refused write applied"], needs=["impatient reset"])
 def an_interruption_names_no_write(may_be_saved, write):
     return False
 

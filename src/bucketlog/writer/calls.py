@@ -1,0 +1,225 @@
+"""The API's write calls that are under way in this process, and the run of an event loop in which each was made.
+
+Ctrl-C ends `run_until_complete` without telling its tasks, and a blocking call holds a loop still. So a call may stand
+still while its program goes on to a later write. That write finds it here, and `sequencer.py` says what it then does.
+
+A signal handler may come between any two lines of this, so it takes no lock.
+"""
+
+import asyncio
+import os
+import sys
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from itertools import takewhile
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from bucketlog.errors import Error, Unavailable
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.write_state import WriteState
+from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.order import stands_still
+from bucketlog.writer.pending import Fence, Write
+
+_WITHDRAWN: Final = "Nothing was written. The write was interrupted, and has been withdrawn."
+_OVERTAKEN: Final = (
+    "Nothing was written. This call's event loop stopped, as at Ctrl-C, and the checkout has made a later write. "
+    "If the call is still wanted, repeat it."
+)
+
+
+def _run_marker() -> object:
+    """Each run of a loop installs a new hook for async generators, so its identity tells one run from the next."""
+    return sys.get_asyncgen_hooks().firstiter
+
+
+class LoopRun:
+    """The calls to one checkout that began between a loop's starting and its stopping, and have not ended."""
+
+    def __init__(self, folder: Path, loop: asyncio.AbstractEventLoop, marker: object) -> None:
+        self.folder, self.loop, self.thread = folder, loop, threading.get_ident()
+        self._marker = marker
+        self.key = folder, loop, id(marker)
+        self.calls: dict[Call, None] = {}
+
+    @property
+    def is_current(self) -> bool:
+        """Whether this very code is part of it."""
+        return _run_marker() is self._marker
+
+
+class Call:
+    """One call of the API that writes, from its start: it may read, or prepare for minutes, before it commits."""
+
+    def __init__(self, run: LoopRun) -> None:
+        self.run = run
+        self.commits: dict[OpenCommit, None] = {}
+        self.is_overtaken = False  # a later write has gone ahead while its loop stood still
+        self.is_withdrawn = False  # its caller has been given its ids, so it may draw no other
+        self.depth = 0  # of the blocks that are open in it, in any task
+        self.past_senders: list[Sender] = []
+
+    def check(self) -> None:
+        """Raises unless it may send a write."""
+        if self.is_withdrawn:
+            raise Unavailable(_WITHDRAWN)
+        if self.is_overtaken and not self.run.is_current and asyncio.get_running_loop() is self.run.loop:
+            raise Unavailable(_OVERTAKEN)
+
+    def withdraw(self) -> list[WriteState]:
+        """Gives all of its writes that were or may yet be sent."""
+        self.is_withdrawn = True  # first: a sender draws an id, and then checks this
+        senders = [sender for commit in list(self.commits) for sender in commit.senders] + self.past_senders
+        return [write for sender in senders if (write := sender.exposed_write())]
+
+
+class Sender:
+    """One task's spell of sending a commit. It lasts until the task ends it, or stands still and is replaced."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop = loop
+        self.write: Write | None = None  # the latest. Any before it is known not to be saved
+        self.large: LargeWrite | None = None  # which the write forgets as it ends
+
+    def exposed_write(self) -> WriteState | None:
+        """One that has an id counts as sent until it has ended, since this may be another thread's."""
+        if (write := self.write) is None or not write.id:
+            return None
+        return write if write.has_ended else WriteState.sent_as(write.id)
+
+
+class Claim(NamedTuple):
+    """A sender's right to send a commit."""
+
+    commit: "OpenCommit"
+    sender: Sender
+    number: int  # of the sender in the commit's history
+
+    def attach(self, write: Write) -> None:
+        self.sender.large, self.sender.write, write.check = write.large, write, self.check
+
+    def check(self) -> None:
+        """Raises unless it may send a write."""
+        if self.commit.call:
+            self.commit.call.check()
+        if self.number + 1 in self.commit.history:
+            raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
+
+    def end(self, outcome: Decision | Error | None) -> None:
+        """With None it leaves the commit to another sender. It does nothing once the claim has ended."""
+        self.commit.history.setdefault(self.number + 1, outcome)
+
+
+class OpenCommit:
+    """A commit whose caller is waiting for it. Its own task sends it, unless a later write takes it over."""
+
+    def __init__(self, request: Request, fences: Sequence[Fence], large: LargeWrite | Untouched | None) -> None:
+        self.request, self.fences, self.large = request, fences, large
+        self.call = current_call()
+        self._task = asyncio.current_task()
+        self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
+        # Each entry is added with `setdefault`, which is atomic, so of two rivals for a number only one gets it.
+        self.history: dict[int, Sender | Decision | Error | None] = {0: None}
+
+    @property
+    def outcome(self) -> Decision | Error | None:
+        last = self.history[len(self.history) - 1]
+        return None if isinstance(last, Sender) else last
+
+    @property
+    def senders(self) -> list[Sender]:
+        return [entry for entry in list(self.history.values()) if isinstance(entry, Sender)]
+
+    @property
+    def can_be_taken_over(self) -> bool:
+        """Not if its caller has given it up, nor if only its own database can build its round."""
+        is_cancelled = self._task is not None and self._task.cancelling() > self._cancellations
+        is_given_up = self.call is None or self.call.is_withdrawn or self.call.run.loop.is_closed() or is_cancelled
+        return not (is_given_up or isinstance(self.large, LargeWrite))
+
+    def claim(self) -> Claim | None:
+        """None if it has an outcome, or its sender is making progress."""
+        number = len(self.history)
+        last = self.history[number - 1]
+        if last is None or (isinstance(last, Sender) and stands_still(last.loop)):
+            sender = Sender(asyncio.get_running_loop())
+            return Claim(self, sender, number) if self.history.setdefault(number, sender) is sender else None
+        return None
+
+    def __enter__(self) -> "OpenCommit":
+        if self.call:
+            self.call.commits[self] = None
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        while self.outcome is None:
+            self.history.setdefault(len(self.history), Error(_WITHDRAWN))
+        if self.call:
+            self.call.past_senders += self.senders
+            del self.call.commits[self]
+
+
+_runs: dict[tuple[Path, asyncio.AbstractEventLoop, int], LoopRun] = {}  # oldest first
+_call: ContextVar[Call | None] = ContextVar("bucketlog_write_call", default=None)
+os.register_at_fork(after_in_child=_runs.clear)
+
+
+def current_call() -> Call | None:
+    """None for bucketlog's own writes, which are no part of a caller's order."""
+    call = _call.get()
+    return call if call and call.depth and call.run.loop is asyncio.get_running_loop() else None
+
+
+@contextmanager
+def as_one_call(folder: Path) -> Iterator[None]:
+    """Gives the block's writes to that checkout one place in their caller's order. An inner block shares it."""
+    if (call := current_call()) is None or call.run.folder != folder:
+        key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_marker())
+        call = Call(_runs.get(key) or _runs.setdefault(key, LoopRun(folder, loop, marker)))
+        call.run.calls[call] = None
+    call.depth += 1
+    token = _call.set(call)
+    try:
+        yield
+    finally:
+        call.depth -= 1
+        if not call.depth:
+            call.past_senders.clear()  # tasks that were started within it have a copy of the context
+            del call.run.calls[call]
+            if not call.run.calls:
+                _runs.pop(call.run.key, None)
+        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+            _call.reset(token)
+
+
+@contextmanager
+def outside_any_call() -> Iterator[None]:
+    token = _call.set(None)
+    try:
+        yield
+    finally:
+        with suppress(ValueError):
+            _call.reset(token)
+
+
+def loop_runs() -> list[LoopRun]:
+    """Those with calls under way, oldest first."""
+    return list(_runs.values())
+
+
+def earlier_runs() -> list[LoopRun]:
+    """Those whose calls the current one may not simply run beside: its own loop's, and those that stand still."""
+    if len(_runs) < 2 or (call := current_call()) is None:
+        return []
+    runs = [run for run in loop_runs() if run.folder == call.run.folder]
+    before = list(takewhile(lambda run: run is not call.run, runs))
+    return [run for run in runs if stands_still(run.loop) or (run.loop is call.run.loop and run in before)]
+
+
+def forget_if_closed(run: LoopRun) -> None:
+    if run.loop.is_closed():
+        _runs.pop(run.key, None)

@@ -1,0 +1,183 @@
+"""Tells callers the ids of writes that are saved or may be, on the exceptions that interrupted them."""
+
+import asyncio
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from traceback import walk_tb
+
+from bucketlog.errors import Error, OutcomeUnknown, Unfinished
+from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
+from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
+from bucketlog.writer.calls import LoopRun, loop_runs, outside_any_call
+
+_NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
+_INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
+
+_calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
+_is_errand: ContextVar[bool] = ContextVar("bucketlog_errand", default=False)
+_witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
+
+
+@contextmanager
+def naming_writes(write: WriteState | None = None) -> Iterator[None]:
+    """If the block is interrupted, the exception names the writes made within it that are saved or may be."""
+    writes: deque[WriteState] = deque(maxlen=_NAMED_WRITES)
+    token = _calls.set((*_calls.get(), writes))
+    if write:
+        enlist(write)
+    try:
+        yield
+    except BaseException as error:
+        name_in(error, list(writes))
+        raise
+    finally:
+        writes.clear()  # tasks that were started within it have a copy of the context
+        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+            _calls.reset(token)
+
+
+@contextmanager
+def naming_to_awaiters() -> Iterator[None]:
+    """Like `naming_writes`, around one commit. It also names it to those who await this task and may drop its news."""
+    with naming_writes():
+        calls = _calls.get()
+        try:
+            yield
+        except _INTERRUPTIONS as error:
+            if not _is_errand.get():
+                tell_cancellers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+                if isinstance(error.__context__, KeyboardInterrupt | SystemExit):  # `asyncio.run` is ending its tasks
+                    name_in(error.__context__, calls[-1])
+            raise
+        if not _is_errand.get() and _is_whole_task():
+            tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+
+
+def _is_whole_task() -> bool:
+    """Whether the task is a call of the API and no more, so that none of the user's code hears how it ends."""
+    frame = first_frame(task) if (task := asyncio.current_task()) else None
+    return frame is not None and frame.f_globals.get("__package__") == "bucketlog.api"
+
+
+def name_in_current_error(writes: Iterable[WriteState]) -> None:
+    """For writes that end because an interruption is closing their database."""
+    if isinstance(error := sys.exception(), _INTERRUPTIONS):
+        name_in(error, writes)
+
+
+def enlist(write: WriteState) -> None:
+    """Tell the blocks around it of a write, before it is sent."""
+    write.is_errand = _is_errand.get()
+    if witness := _witness.get():
+        witness(write)
+    for call in _calls.get():
+        call.append(write)
+
+
+@contextmanager
+def as_errand() -> Iterator[None]:
+    """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
+    token, errand_token = _calls.set(()), _is_errand.set(True)
+    try:
+        with outside_any_call():
+            yield
+    except BaseException as error:
+        vars(error).pop(IDS, None)
+        vars(error).pop("__notes__", None)
+        raise
+    finally:
+        with suppress(ValueError):  # as in `naming_writes`
+            _calls.reset(token)
+            _is_errand.reset(errand_token)
+
+
+@contextmanager
+def witnessed_by(tell: Callable[[bytes], bool]) -> Iterator[None]:
+    """For one commit that is made for another process. It is sent only under ids of which `tell` has said True.
+
+    Only the last of those can be saved. If the block ends knowing that it is not, `tell` is given an empty one.
+    """
+    writes: list[WriteState] = []
+
+    def witness(write: WriteState) -> None:
+        if not write.id:  # one that has an id already only settles an earlier write
+            write.witness = tell
+            writes.append(write)
+
+    token = _witness.set(witness)
+    try:
+        yield
+    finally:
+        _witness.reset(token)
+        if writes and not any(map(_may_be_saved, writes)):
+            tell(b"")
+
+
+@contextmanager
+def left_in_doubt(id: bytes) -> Iterator[WriteState]:
+    """The write that another process may have sent for this one. No error says "nothing was written" until it is so."""
+    with naming_writes(write := WriteState.sent_as(id)):
+        try:
+            yield write
+        except Error as error:
+            if _may_be_saved(write) and not isinstance(error, OutcomeUnknown):
+                raise in_doubt(id, Error(error.problem.replace("Nothing was written", "").strip(". ") + ".")) from error
+            raise
+
+
+def write_ids(error: BaseException) -> list[str]:
+    """The ids of the writes that may be saved although their call raised `error`. `db.outcome` settles each.
+
+    It takes a `KeyboardInterrupt`, a `CancelledError`, the `TimeoutError` of `asyncio.timeout`, or any other.
+    """
+    if isinstance(error, Error):
+        return [error.id] if isinstance(error, OutcomeUnknown) else list(getattr(error, IDS, ()))
+    if isinstance(error, KeyboardInterrupt | SystemExit):
+        left = [call for run in _runs_ended_by(error) for call in list(run.calls)]
+        name_in(error, [write for call in left for write in call.withdraw()])
+    ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
+    if isinstance(error, BaseExceptionGroup):
+        ids += [id for member in error.exceptions for id in write_ids(member)]
+    if not ids and error.__cause__:
+        ids = write_ids(error.__cause__)
+    if isinstance(error, KeyboardInterrupt) and isinstance(error.__context__, asyncio.CancelledError):
+        ids += write_ids(error.__context__) if _is_from_asyncio(error) else []  # `asyncio.run` raises it instead
+    return list(dict.fromkeys(ids))
+
+
+def _runs_ended_by(error: BaseException) -> list[LoopRun]:
+    """`run_until_complete` leaves its tasks as they were."""
+    ended, loops = [run for run in loop_runs() if not run.is_current], passed_through(error)
+    if any(frame.f_globals.get("__package__") == "uvloop" for frame, _ in walk_tb(error.__traceback__)):
+        return [run for run in ended if run.thread == threading.get_ident()]  # its frames do not say which loop
+    return [run for run in ended if run.loop in loops]
+
+
+def _is_from_asyncio(error: BaseException) -> bool:
+    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
+    return bool(frames) and frames[-1].f_globals.get("__package__") == "asyncio"
+
+
+def _may_be_saved(write: WriteState) -> bool:
+    if write.decision:
+        return write.decision.verdict <= Verdict.EDITED
+    return write.may_land or write.stage is Stage.UNKNOWN
+
+
+def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
+    """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
+    if isinstance(error, Error) and not isinstance(error, Unfinished):
+        return
+    named: list[str] = vars(error).setdefault(IDS, [])
+    for write in filter(_may_be_saved, writes):
+        if (id := write.id.hex()) not in named:
+            named.append(id)
+            if write.decision:
+                error.add_note(f"A write was saved first, as commit {write.decision.commit}.")
+            elif not isinstance(error, Unfinished):  # whose message says how to finish: an id settles only one step
+                error.add_note(f"A write may or may not be saved: `bucketlog outcome {id}` settles it.")

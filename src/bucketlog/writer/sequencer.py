@@ -1,0 +1,162 @@
+"""Keeps a commit in its caller's order, whatever the caller's event loop does.
+
+A write deals first with each earlier call whose caller may have been interrupted without its hearing so.
+
+- A call from an earlier run of the same loop is running again, so the write waits for it.
+- If the call's loop stands still, the write takes its commit over: it settles the id, and sends the commit if need be.
+- A reset cannot be taken over, nor can a call that has no commit yet. The write cancels any id, and goes ahead. That
+  call then goes on only if its loop has not stopped since it began, which shows that Ctrl-C has not passed it by.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import takewhile
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.write_state import in_doubt
+from bucketlog.replica.spares import Spares
+from bucketlog.tasks import run_all
+from bucketlog.writer.calls import Claim, LoopRun, OpenCommit, earlier_runs, forget_if_closed
+from bucketlog.writer.commit import Committer
+from bucketlog.writer.doubts import Doubts
+from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.naming import as_errand, enlist, naming_to_awaiters
+from bucketlog.writer.order import CHECK_S, in_callers_order
+from bucketlog.writer.pending import Fence
+
+
+class Sequencer:
+    """Decides when one database's commits go to its `Committer`, and whether they go again."""
+
+    def __init__(
+        self,
+        client: BucketClient,
+        committer: Committer,
+        doubts: Doubts,
+        spares: Spares,
+        require_writable: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._client = client
+        self._committer = committer
+        self._doubts = doubts
+        self._spares = spares
+        self._require_writable = require_writable
+
+    async def commit(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None = None
+    ) -> Decision:
+        """The decision if the request was accepted; otherwise it raises.
+
+        Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
+        """
+        with naming_to_awaiters():
+            decision = await self._commit_through_outages(request, fences, timeout_s, large)
+            await self._spares.wait_if_exit_will_not(decision.round)
+            return decision
+
+    async def behind_earlier_calls(self, timeout_s: float) -> None:
+        """Afterwards no call that the caller may have abandoned can land, unless its id is among the doubts."""
+        if not (runs := earlier_runs()):
+            return
+        await self._require_writable()
+        try:
+            async with self._client.env.timeout(timeout_s, unless=self._client.headway().was_made):
+                for run in runs:
+                    while run.calls and run.loop is asyncio.get_running_loop():
+                        await asyncio.sleep(CHECK_S)
+                    await self._overtake(run, timeout_s)
+        except TimeoutError:
+            raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
+
+    async def _overtake(self, run: LoopRun, timeout_s: float) -> None:
+        calls = list(run.calls)
+        for call in calls:
+            call.is_overtaken = True
+        commits = [commit for call in calls for commit in list(call.commits)]
+        sent = {commit: None for commit in commits if any(sender.write for sender in commit.senders)}
+        with as_errand():
+            # One that was sent may have a cancellation on its way, behind which the others were waiting.
+            for group in sent, [commit for commit in commits if commit not in sent]:
+                await run_all(self._take_over(commit, timeout_s) for commit in group)
+                await self._committer.settle_doubts(timeout_s)
+        forget_if_closed(run)
+
+    async def _take_over(self, commit: OpenCommit, timeout_s: float) -> None:
+        if commit.can_be_taken_over:
+            await self._conclude(commit, timeout_s)
+            return
+        for write in (sender.write for sender in commit.senders):
+            if write and not write.has_ended and (id := write.id) not in (b"", write.cancelled_id):
+                write.cancelled_id = id
+                self._doubts.add(id)
+
+    async def _commit_through_outages(
+        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
+    ) -> Decision:
+        while True:
+            generations = [fence.generation for fence in fences]
+            try:
+                return await self._commit_as_caller(OpenCommit(request, fences, large), timeout_s)
+            except (LeaseLost, Unavailable, OutcomeUnknown) as error:
+                if not any([await fence.goes_on_after(old) for fence, old in zip(fences, generations, strict=True)]):
+                    raise
+                saved = isinstance(error, OutcomeUnknown) and await self._committer.saved(error, request, timeout_s)
+                if saved:
+                    return saved
+
+    async def _commit_as_caller(self, commit: OpenCommit, timeout_s: float) -> Decision:
+        try:
+            with commit:
+                outcome = await self._conclude(commit, timeout_s)
+        finally:
+            for sender in commit.senders:
+                if sender.loop is not asyncio.get_running_loop() and (write := sender.exposed_write()):
+                    enlist(write)
+                    if write.may_land:
+                        self._doubts.add(write.id)
+        if isinstance(outcome, Error):
+            raise outcome
+        return outcome
+
+    async def _conclude(self, commit: OpenCommit, timeout_s: float) -> Decision | Error:
+        """Sends it, unless another does. Only a sender that has not been replaced can say how it ended."""
+        while (outcome := commit.outcome) is None:
+            if (claim := commit.claim()) is None:
+                await asyncio.sleep(CHECK_S)
+                continue
+            try:
+                claim.end(await self._send(claim, timeout_s))
+            except Error as error:
+                claim.end(error)
+            finally:
+                claim.end(None)
+        return outcome
+
+    async def _send(self, claim: Claim, timeout_s: float) -> Decision:
+        request = claim.commit.request
+        for earlier in takewhile(lambda sender: sender is not claim.sender, claim.commit.senders):
+            if (write := earlier.write) and write.id:
+                if saved := await self._saved_under(write.id, request, earlier.large, timeout_s):
+                    return saved
+                if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
+                    request = replace(request, lineage=write.request.lineage)
+        await self._require_writable()
+        with await in_callers_order(self._client, self._doubts.checkout_folder, timeout_s):
+            await self.behind_earlier_calls(timeout_s)
+            return await self._committer.commit(request, claim, timeout_s)
+
+    async def _saved_under(
+        self, id: bytes, request: Request, large: LargeWrite | None, timeout_s: float
+    ) -> Decision | None:
+        doubt = in_doubt(id, Error("Its event loop stood still, and the log could not be read afterwards."))
+        try:
+            await self._require_writable()  # a copy cannot tell
+            return await self._committer.saved(doubt, request, timeout_s, large)
+        except Error:
+            self._doubts.add(id)
+            raise doubt from None

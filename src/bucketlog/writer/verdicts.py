@@ -1,0 +1,49 @@
+"""What the log's decision on a request means to its caller: the effects of a commit, or the error for a refusal."""
+
+from msgspec.structs import replace
+
+from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, Unavailable
+from bucketlog.protocol.frames import Decision, Verdict
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import MAX_VALUE_BYTES, show_key
+from bucketlog.writer.large import LargeCommit, LargeWrite
+
+
+def with_effects(
+    decision: Decision, request: Request, written: dict[bytes, bytes | None], large: LargeWrite | None = None
+) -> Decision:
+    """Only the round says what an add came to, and what lay under a prefix."""
+    named = set(request.writes.keys)
+    deleted = sum(value is None and key not in named for key, value in written.items())
+    deleted += large.deleted if isinstance(large, LargeCommit) else 0
+    return replace(decision, totals={key: written[key] for key, _ in request.adds}, deleted=deleted)
+
+
+def refusal(decision: Decision, request: Request) -> Error:
+    key = None if decision.key is None else show_key(decision.key)
+    match decision.verdict:
+        case Verdict.CONFLICT if decision.key and (faults := _faults(decision.key, request)):
+            return Conflict(f"{key!r} {faults}, so nothing was written.", key)
+        case Verdict.CONFLICT if key is not None:
+            return Conflict(f"{key!r} is not as expected, so nothing was written. Read it again and retry.", key)
+        case Verdict.CONFLICT:
+            return Conflict("The log has moved on, so nothing was changed. Try again.")
+        case Verdict.LEASE_LOST:
+            return LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
+        case Verdict.OLD_LINEAGE:
+            return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
+        case Verdict.NOT_A_NUMBER:
+            return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
+        case Verdict.MALFORMED:
+            return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
+        case _:
+            return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
+
+
+def _faults(key: bytes, request: Request) -> str:
+    """The log names only the key, so this gives each rule on it that may have failed. Empty if it is only expected."""
+    faults = [f"would be below {bound.decode()}" for bounded, bound in request.at_least if bounded == key]
+    faults += [f"would be above {bound.decode()}" for bounded, bound in request.at_most if bounded == key]
+    faults += [f"would have over {MAX_VALUE_BYTES:,} bytes" for patched, _ in request.patches if patched == key]
+    expected = ["is not as expected" for expected, _ in request.expect if faults and expected == key]
+    return " or ".join(expected + faults)

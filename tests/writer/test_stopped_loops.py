@@ -1,0 +1,215 @@
+"""A write whose event loop is stopped or blocked stays ahead of its program's later writes, or is refused."""
+
+import asyncio
+import itertools
+import signal
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+import uvloop
+from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
+
+import bucketlog
+from bucketlog import Conflict, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog.replica.replica import Replica
+from bucketlog.writer import calls
+from bucketlog_lab.store import Fault
+
+LOOPS = {"asyncio": asyncio.new_event_loop, "uvloop": uvloop.new_event_loop}
+
+
+@contextmanager
+def both_databases(url, folder, new_loop=asyncio.new_event_loop, **blocking_options):
+    """Gives a loop that is not running, a database of that loop, and a blocking one of the same checkout."""
+
+    async def opened():
+        return await aio.open(folder, max_staleness=0)
+
+    bucketlog.init(url, folder)
+    with asyncio.Runner(loop_factory=new_loop) as runner, bucketlog.open(folder, 0, **blocking_options) as blocking:
+        db = runner.run(opened())
+        yield runner.get_loop(), db, blocking
+        runner.run(db.close())
+    assert not [run for run in calls.loop_runs() if run.folder.parent == folder]
+
+
+def step(loop, count=1):
+    for _ in range(count):
+        loop.call_soon(loop.stop)
+        loop.run_forever()
+
+
+def ctrl_c_at_first_swap(monkeypatch, loop, work):
+    """Gives the task that it has left, and the interruption."""
+    task = loop.create_task(work)
+    at_first_swap(monkeypatch, loop, lambda: signal.raise_signal(signal.SIGINT))
+    with pytest.raises(KeyboardInterrupt) as ended:
+        loop.run_until_complete(task)
+    return task, ended.value
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_put_that_ctrl_c_left_on_a_loop_does_not_land_after_a_later_write(url, tmp_path, monkeypatch, place):
+    assert value_after_ctrl_c(url, tmp_path, monkeypatch, "put", place) == "later"
+
+
+@pytest.mark.parametrize("kind", ["import", "rewind"])
+def test_a_blocking_write_on_its_loop_does_not_fail_a_reset(url, tmp_path, monkeypatch, kind):
+    with about_to_write(url, tmp_path, kind) as (loop, resetting, blocking):
+        at_first_swap(monkeypatch, loop, lambda: blocking.put("other", 1))
+        saved = loop.run_until_complete(resetting)
+        assert [commit.commit for commit in blocking.log() if commit.kind == kind] == [saved.commit]
+        assert blocking.get("k").value == "old"
+
+
+@pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
+@pytest.mark.parametrize("later", ["blocking", "same loop", "another loop"])
+@pytest.mark.parametrize("kind", ["add", "transact", "import"])
+def test_wherever_a_loop_stops_its_write_lands_once_and_first_or_is_refused(url, tmp_path, kind, later, new_loop):
+    async def put_elsewhere(key):
+        async with aio.open(tmp_path, follow=False) as other:
+            return await other.put(key, "later")
+
+    with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
+        (rows := tmp_path / "rows.jsonl").write_text('{"key": "k", "value": 1}\n')
+        for steps in 1, 2, 4, 8, 10, 13, 16, 20, 25, 32, 64, 128:
+            before = blocking.delete("k").commit
+            if kind == "transact":
+                task = loop.create_task(db.transact(lambda tx: tx.put("k", 1)))
+            else:
+                task = loop.create_task(db.commit(add={"k": 1}) if kind == "add" else db.import_file(rows))
+            step(loop, steps)
+            if later == "blocking":
+                last = blocking.put("k", "later")
+            elif later == "same loop":
+                last = loop.run_until_complete(db.put("k", "later"))
+            else:
+                last = asyncio.run(put_elsewhere("k"))
+            expected = [last.commit]
+            with suppress(*[Unavailable] * (kind != "add" and later != "same loop")):
+                expected.insert(0, loop.run_until_complete(task).commit)
+            assert [commit.commit for commit in blocking.log(key="k", after=before)] == expected
+
+
+@pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
+def test_the_clean_up_after_ctrl_c_writes_after_what_it_interrupted(url, tmp_path, new_loop):
+    """The first is slow to be uploaded, so that the second would pass it."""
+    with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
+        first = loop.create_task(db.put("k", "running" * 10_000))
+        step(loop)
+        loop.run_until_complete(db.put("k", "stopped"))
+        loop.run_until_complete(first)
+        assert blocking.get("k").value == "stopped"
+
+
+def test_a_write_that_was_taken_over_gives_its_own_result(url, tmp_path, monkeypatch):
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        blocking.commit(put={"n": 10, "old/1": 1, "old/2": 2})
+        task, _ = ctrl_c_at_first_swap(monkeypatch, loop, db.commit(add={"n": 5}, delete_prefix=["old/"]))
+        assert blocking.add("n", 100) == 115
+        saved = loop.run_until_complete(task)
+        assert (saved.totals, saved.deleted, blocking.get("n").value) == ({"n": 15}, 2, 115)
+
+
+@pytest.mark.parametrize("rival", ["put", "rewind"])
+def test_a_write_that_is_taken_over_is_refused_as_it_would_have_been(url, tmp_path, monkeypatch, rival):
+    with both_databases(url, tmp_path / "mine") as (loop, db, blocking):
+        bucketlog.join(url, tmp_path / "theirs")
+        blocking.put("first", 1)
+        task, _ = ctrl_c_at_first_swap(monkeypatch, loop, db.put("k", "mine", if_absent=True))
+        with bucketlog.open(tmp_path / "theirs") as teammate:
+            teammate.put("k", "theirs") if rival == "put" else teammate.rewind(0)
+        blocking.delete("k")
+        with pytest.raises(Conflict):
+            loop.run_until_complete(task)
+        assert not blocking.get("k").exists
+
+
+@pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_the_id_under_which_another_sent_it_is_named(url, tmp_path, monkeypatch, is_cancelled, new_loop):
+    async def named_if_cancelled():
+        try:
+            await db.add("k")
+        except asyncio.CancelledError as error:
+            return write_ids(error)
+
+    with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
+        task, interruption = ctrl_c_at_first_swap(monkeypatch, loop, named_if_cancelled())
+        blocking.put("other", 1)
+        if is_cancelled:
+            task.cancel()
+        ids = loop.run_until_complete(task) if is_cancelled else write_ids(interruption)
+        assert [it.commit for it in map(blocking.outcome, ids) if it.saved] == [blocking.get("k").version]
+        loop.run_until_complete(task)
+        assert blocking.get("k").value == 1
+
+
+@pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
+def test_a_write_of_which_no_id_was_named_is_never_sent(url, tmp_path, new_loop):
+    with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
+        task = loop.create_task(db.put("k", 1))
+        loop.call_soon(signal.raise_signal, signal.SIGINT)
+        with pytest.raises(KeyboardInterrupt) as ended:
+            loop.run_until_complete(task)
+        assert write_ids(ended.value) == []
+        with pytest.raises(Unavailable):
+            loop.run_until_complete(task)
+        assert not blocking.get("k").exists
+
+
+def test_a_write_is_saved_once_if_whoever_took_it_over_is_interrupted(url, tmp_path, monkeypatch):
+    async def interrupt_once_it_is_sent_again(*arguments, swap=Replica.swap):
+        reply = await swap(*arguments)
+        if next(swaps) == 2:  # the first cancelled its old id
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            await asyncio.Future()
+        return reply
+
+    with both_databases(url, tmp_path, follow=False) as (loop, db, blocking):
+        task, _ = ctrl_c_at_first_swap(monkeypatch, loop, db.add("k"))
+        swaps = itertools.count(1)
+        monkeypatch.setattr(Replica, "swap", interrupt_once_it_is_sent_again)
+        with pytest.raises(KeyboardInterrupt) as ended:
+            blocking.put("other", 1)
+        assert write_ids(ended.value) == []
+        assert loop.run_until_complete(task) == blocking.get("k").value == 1
+
+
+def test_a_write_that_cannot_settle_an_earlier_one_is_refused(url, store, tmp_path, monkeypatch):
+    with both_databases(url, tmp_path, timeout=1) as (loop, db, blocking):
+        blocking.sync()
+        task, _ = ctrl_c_at_first_swap(monkeypatch, loop, db.add("k"))
+        store.set_faults([Fault("outage")])
+        with pytest.raises(Unavailable):
+            blocking.put("k", "later")
+        store.clear_faults()
+        try:
+            is_saved = bool(loop.run_until_complete(task))
+        except OutcomeUnknown as doubt:
+            is_saved = loop.run_until_complete(db.outcome(doubt.id)).saved
+        except Unavailable:
+            is_saved = False
+        assert loop.run_until_complete(db.get("k")).value == (1 if is_saved else None)
+
+
+@pytest.mark.parametrize("between_runs", [False, True])
+def test_gathered_writes_are_each_saved_once_beside_blocking_ones(url, tmp_path, between_runs):
+    async def add_in_turn():
+        return [await db.add("n") for _ in range(5)]
+
+    async def add_and_block():
+        adding = asyncio.gather(*(add_in_turn() for _ in range(20)))
+        while not (between_runs or adding.done()):
+            blocking.add("other")
+            await asyncio.wait([adding], timeout=0.002)
+        return await adding
+
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        task = loop.create_task(add_and_block())
+        while between_runs and not task.done():
+            step(loop, 12)
+            blocking.add("other")
+        assert sorted(itertools.chain(*loop.run_until_complete(task))) == list(range(1, 101))
+        assert blocking.get("n").value == 100
