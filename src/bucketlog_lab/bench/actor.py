@@ -10,7 +10,7 @@ import resource
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,8 @@ RECORDS_A_COMMIT = 3
 HOTTEST_RANKS = 1, 2, 3  # any round of a burst writes some of these
 READ_AGAIN_S = 0.1
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+
+TimedStep = tuple[float, Callable[[], Coroutine[Any, Any, object]]]  # seconds from the start
 
 
 class Role(msgspec.Struct):
@@ -77,6 +79,13 @@ class Actor:
 
     async def sleep_until(self, seconds_from_start: float) -> None:
         await asyncio.sleep(self.start + seconds_from_start - self.now())
+
+    async def take_steps(self, steps: list[TimedStep]) -> None:
+        """Each starts at its time, however many are under way."""
+        async with asyncio.TaskGroup() as tasks:
+            for moment, step in sorted(steps, key=lambda step: step[0]):
+                await self.sleep_until(moment)
+                tasks.create_task(step())
 
     def key(self, rank: int) -> str:
         return dataset.run_key(self.run, rank)
@@ -189,11 +198,9 @@ class Actor:
         await self._act()
         last_commit = await link.ask(max((write.commit for write in self.trace.writes), default=0))
         await self._wait_to_show(last_commit)
-        self.trace.cpu_s = time.process_time() - cpu_before_s
-        self.trace.peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1.024e-3
+        self._note_costs(cpu_before_s)
         await link.ask()
-        self.trace.shown_commits = [commit for commit, _ in self._shown]
-        self.trace.shown_ms = [round(1000 * (moment - self.start)) for _, moment in self._shown]
+        self._note_showings()
         if not self._is_open:
             await self.open(follow=False)
         self.trace.ending = ending_of(await self.db.sync())
@@ -203,6 +210,22 @@ class Actor:
             await self.read(self.key(rank))
         await self.close()
         return self.trace
+
+    async def leave(self) -> None:
+        """For a member that does not `play`, and goes before the end."""
+        await self._wait_to_show((await self.db.sync()).commit)
+        self._note_costs(0.0)
+        self._note_showings()
+        self.trace.has_left = True
+        await self.close()
+
+    def _note_costs(self, cpu_before_s: float) -> None:
+        self.trace.cpu_s = time.process_time() - cpu_before_s
+        self.trace.peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1.024e-3
+
+    def _note_showings(self) -> None:
+        self.trace.shown_commits = [commit for commit, _ in self._shown]
+        self.trace.shown_ms = [round(1000 * (moment - self.start)) for _, moment in self._shown]
 
     async def _act(self) -> None:
         try:

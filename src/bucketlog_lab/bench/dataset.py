@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 import random
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ AREAS += ["images", "issues", "owners", "packs", "reviews", "suites", "tests", "
 BUSY_AREA = "builds"  # runs write between this area's records, so a huge store is audited without a full scan
 STATES = ("queued", "running", "passed", "failed", "skipped")
 ZIPF_KEYS = 1_000_000
+FIRST_TS, TS_BITS = 1_760_000_000, 24
 LINES_A_WRITE = 10_000
 LARGE_NOISE_BYTES = 51  # with which 40 million records make a snapshot of 3 GB
 
@@ -51,12 +53,15 @@ class Seed(Struct):
     def record(self, number: int) -> tuple[str, dict[str, Any]]:
         return seeded_record(number, self.large_records)
 
+    def records_under(self, prefix: str) -> Iterator[tuple[str, dict[str, Any]]]:
+        return (self.record(number) for number in range(self.records) if seeded_record(number)[0].startswith(prefix))
+
 
 def seeded_record(number: int, large: bool = False) -> tuple[str, dict[str, Any]]:
     """About 75 bytes, which compress to 20. A large one compresses to 75."""
     name = xxh3_64_intdigest(number.to_bytes(8))
     noise = xxh3_64_intdigest(number.to_bytes(8), 1)
-    value = {"state": STATES[noise % 5], "owner": f"u{(noise >> 8) % 600}", "ts": 1_760_000_000 + (noise >> 40)}
+    value = {"state": STATES[noise % 5], "owner": f"u{(noise >> 8) % 600}", "ts": FIRST_TS + (noise >> 64 - TS_BITS)}
     if large:
         value["proof"] = _text_of(hashlib.shake_128(number.to_bytes(8)).digest(LARGE_NOISE_BYTES))
     return _key(AREAS[name % 16], name), value
@@ -68,7 +73,7 @@ def run_key(run: str, rank: int) -> str:
 
 
 def written_value(rng: random.Random, by: str, large: bool = False) -> dict[str, Any]:
-    value = {"state": rng.choice(STATES), "by": by, "ts": 1_760_000_000 + rng.getrandbits(24)}
+    value = {"state": rng.choice(STATES), "by": by, "ts": FIRST_TS + rng.getrandbits(TS_BITS)}
     if large:
         value["proof"] = _text_of(rng.randbytes(LARGE_NOISE_BYTES))
     return value
@@ -77,6 +82,12 @@ def written_value(rng: random.Random, by: str, large: bool = False) -> dict[str,
 def zipf_rank(rng: random.Random) -> int:
     """Rank k of a million has a chance close to 1 / (k ln 10^6): the hottest key takes 5% of the draws."""
     return int(ZIPF_KEYS ** rng.random())
+
+
+def random_moments(rng: random.Random, rate: float, length_s: float) -> Iterator[float]:
+    moment = 0.0
+    while rate > 0 and (moment := moment + rng.expovariate(rate)) < length_s:
+        yield moment
 
 
 def _text_of(noise: bytes) -> str:

@@ -69,6 +69,11 @@ def kilobytes(path: str, *fields: str) -> int:
     return sum(int(rest.split()[0]) for name, _, rest in lines if name in fields)
 
 
+def resident_mb() -> float:
+    """Of this process."""
+    return kilobytes("/proc/self/status", "VmRSS") * 1.024e-3
+
+
 def disk_bytes(*folders: Path) -> int:
     """A file with several links counts once."""
     blocks = {}

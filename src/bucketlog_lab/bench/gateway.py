@@ -5,6 +5,7 @@ The store's own links charge for a handshake with the first request. Here it tak
 
 import asyncio
 import json
+import shlex
 import ssl
 import subprocess
 import time
@@ -19,6 +20,7 @@ from urllib.parse import urlsplit
 from bucketlog_lab.store.settings import SECRET_KEY, client_environ
 
 _LOOPBACK = "127.0.0.1"
+_ROLE_VARIABLE = "AWS_CONTAINER_CREDENTIALS_FULL_URI"
 _CERTIFY = (
     "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=bucketlog-lab -addext subjectAltName=IP:127.0.0.1"
     " -addext keyUsage=digitalSignature,keyCertSign -out certificate.pem -keyout key.pem"
@@ -45,16 +47,28 @@ async def open_gateway(stack: AsyncExitStack, store: str, round_trip_s: float, f
     environ = client_environ(f"https://{_LOOPBACK}:{distant}", "", "")
     return {name: value for name, value in environ.items() if value} | {
         "AWS_CA_BUNDLE": str(folder / "certificate.pem"),
-        "AWS_CONTAINER_CREDENTIALS_FULL_URI": f"http://{_LOOPBACK}:{await listen(_give_keys)}/role",
+        _ROLE_VARIABLE: f"http://{_LOOPBACK}:{await listen(_give_keys)}/role",
         "HOME": str(folder),
         "XDG_CACHE_HOME": str(folder / "cache"),
     }
 
 
+def with_credential_process(environ: dict[str, str], folder: Path) -> dict[str, str]:
+    """A gateway's variables, with the keys coming from a program that answers at once, in place of the role."""
+    keys, config = folder / "keys.json", folder / "config"
+    keys.write_text(json.dumps({"Version": 1, "SessionToken": "dummy"} | _keys()))
+    config.write_text(f"[default]\ncredential_process = cat {shlex.quote(str(keys))}\n")
+    return {name: value for name, value in environ.items() if name != _ROLE_VARIABLE} | {"AWS_CONFIG_FILE": str(config)}
+
+
+def _keys() -> dict[str, str]:
+    expires = (datetime.now(UTC) + timedelta(hours=6)).isoformat()
+    return {"AccessKeyId": "role", "SecretAccessKey": SECRET_KEY, "Expiration": expires}
+
+
 async def _give_keys(reader: StreamReader, writer: StreamWriter) -> None:
     await reader.readuntil(b"\r\n\r\n")
-    expires = (datetime.now(UTC) + timedelta(hours=6)).isoformat()
-    body = json.dumps({"AccessKeyId": "role", "SecretAccessKey": SECRET_KEY, "Token": "dummy", "Expiration": expires})
+    body = json.dumps({"Token": "dummy"} | _keys())
     writer.write(f"HTTP/1.1 200 OK\r\ncontent-length: {len(body)}\r\nconnection: close\r\n\r\n{body}".encode())
 
 

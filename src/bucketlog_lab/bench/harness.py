@@ -19,6 +19,7 @@ from bucketlog_lab.bench.layout import Layout, links_of
 from bucketlog_lab.bench.records import HostRecord, Mark
 from bucketlog_lab.fleet import FleetError, Link, harness
 from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, Harness, client_of, count
+from bucketlog_lab.store import SiteLink
 from bucketlog_lab.store.settings import PROFILES
 
 RECORDS_A_TASK = 100_000
@@ -52,6 +53,7 @@ class BenchHarness(Harness):
         self.record = HostRecord(workload, self.options, self.run, args.host_index, CORES)
         self.struck: dict[int, str] = {}  # members that the harness hit with "kill" or "pause"
         self.members: list[int] = []  # this host's
+        self.more_links: dict[str, SiteLink] = {}  # of sites that a workload adds
 
     def find_product(self) -> None:
         self.record.product, scripts = self.call(_find_product, None)
@@ -73,13 +75,17 @@ class BenchHarness(Harness):
     def member_environ(self, member: int) -> dict[str, str]:
         return self.environ(self.client(member), self.folder / "machines" / self.record.layout.machine_of(member))
 
+    def keeping_bytecode(self) -> dict[str, str]:
+        """Variables for commands whose start is timed, since an installed package is compiled."""
+        return {"PYTHONDONTWRITEBYTECODE": "", "PYTHONPYCACHEPREFIX": str(self.scratch / "bytecode")}
+
     def set_profile(self, *, timed: bool) -> None:
         """Setting up and auditing run at the store's full speed, with no faults."""
         if self.hosts.leads:
             is_slow = timed and self.args.profile in PROFILES
             self.store.clear_faults()
             self.store.set_profile(self.args.profile if is_slow else None)
-            self.store.set_links(links_of(self.options) if is_slow else {})
+            self.store.set_links(links_of(self.options) | self.more_links if is_slow and not self.args.all_near else {})
 
     def seed(self) -> Seed:
         """Create and fill the store, unless an earlier run has."""

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from bucketlog_lab.bench.model import Model
 from bucketlog_lab.bench.records import Write
 from bucketlog_lab.bench.report import Report
 
@@ -21,7 +22,7 @@ def result_key(job: str) -> str:
     return f"builds/results/{job}"
 
 
-def add_checks_with_jobs(report: Report, jobs: Iterable[str], starts: list[Start]) -> None:
+def add_checks_with_jobs(report: Report, jobs: Iterable[str], starts: list[Start]) -> Model:
     """`Report.add_checks`, and that each of these jobs has one result, from the last lease that it started on."""
     # Any start may have committed its result. The model finds out which did.
     model = report.add_checks([Write(start.runner, 0.0, start.result()) for start in starts])
@@ -36,3 +37,4 @@ def add_checks_with_jobs(report: Report, jobs: Iterable[str], starts: list[Start
     done, again = len(results) - len(wrong), len(starts) - len(newest)
     text = f"{done:,} of {len(results):,} saved exactly one result; {again:,} restarts under a new lease"
     report.add("jobs", text, jobs=len(results), jobs_done=done, starts=len(starts))
+    return model

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import takewhile
 from typing import Any, Self
 
 from msgspec import Struct
@@ -11,7 +12,9 @@ from bucketlog_lab.store import SiteLink
 
 CLOUD, OFFICE, FAR = "cloud", "office", "far"
 LINKS = {OFFICE: SiteLink(0.040, 1e9 / 8), FAR: SiteLink(0.200, 300e6 / 8)}
+THROWAWAY = "throwaway"  # runners in the cloud that come and go
 CHECKOUTS_A_CLOUD_MACHINE = 20
+CHECKOUTS_A_MACHINE = {CLOUD: CHECKOUTS_A_CLOUD_MACHINE, THROWAWAY: 3}  # and one at any other site
 MONTH_S = 30 * 86_400
 TRANSFER_DOLLARS_A_GB = 0.09  # for what the store sends over the links
 
@@ -31,6 +34,14 @@ class Layout(Struct):
     def sites(self) -> list[str]:
         return [site for site, size in self.sizes.items() if size]
 
+    @property
+    def machine_count(self) -> int:
+        return sum(len(self.machines(site)) for site in self.sites)
+
+    def members(self, site: str) -> range:
+        first = sum(self.sizes[earlier] for earlier in takewhile(lambda name: name != site, self.sizes))
+        return range(first, first + self.sizes.get(site, 0))
+
     def site_of(self, member: int) -> str:
         for site, size in self.sizes.items():
             if (member := member - size) < 0:
@@ -39,14 +50,14 @@ class Layout(Struct):
 
     def machine_of(self, member: int) -> str:
         site = self.site_of(member)
-        return f"{site}-{member - member % CHECKOUTS_A_CLOUD_MACHINE * (site == CLOUD and self.shares_machines)}"
+        together = CHECKOUTS_A_MACHINE.get(site, 1) if self.shares_machines else 1
+        return f"{site}-{member - self.members(site).index(member) % together}"
 
     def machines(self, site: str) -> list[list[int]]:
         """The members of each."""
         machines = defaultdict(list)
-        for member in range(sum(self.sizes.values())):
-            if self.site_of(member) == site:
-                machines[self.machine_of(member)].append(member)
+        for member in self.members(site):
+            machines[self.machine_of(member)].append(member)
         return list(machines.values())
 
     def among(self, hosts: int, *, by_site: bool) -> list[list[int]]:

@@ -27,6 +27,10 @@ class Model:
     def history(self, key: str) -> list[Entry]:
         return self._history.get(key, [])
 
+    def values_under(self, prefix: str, commit: int) -> list[Any]:
+        entries = (self.at(key, commit) for key in self._history if key.startswith(prefix))
+        return [value for value, version in entries if version]
+
     def changes_of(self, write: Write, commit: int) -> Changes:
         sums = {key: (self.at(key, commit - 1)[0] or 0) + amount for key, amount in write.add.items()}
         doomed = [key for key in self._history if key.startswith(write.delete_prefix)] if write.delete_prefix else []
@@ -141,7 +145,7 @@ def _check_member(model: Model, trace: Trace, seed: Seed) -> Iterator[str]:
             yield f"member {trace.member} read at commit {read.commit} after showing or saving {read.floor}"
     if any(later < earlier for earlier, later in pairwise(trace.shown_commits)):
         yield f"member {trace.member} went back to an earlier commit"
-    if trace.ending is None and trace.struck != "kill":
+    if trace.ending is None and trace.struck != "kill" and not trace.has_left:
         yield f"member {trace.member} died, and the run did not kill it"
 
 

@@ -1,6 +1,7 @@
 """What a run leaves behind. Times are seconds on the clock that the hosts share."""
 
 import math
+from bisect import bisect_left
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
@@ -65,11 +66,17 @@ class Trace(Struct):
     shown_by_record: int = 0  # those advances at which it read a record that they had brought
     follows: bool = False  # it was awake and running throughout, so it counts towards visibility
     struck: str = ""  # the fault that the run aimed at it
-    ending: tuple[int, str] | None = None  # its last commit and digest; None if it died
+    ending: tuple[int, str] | None = None  # its last commit and digest; None if it died or left
+    has_left: bool = False  # as planned, before the end
     cpu_s: float = 0.0
     peak_mb: float = 0.0  # resident, with the pages that it shares
     late_s: float = 0.0  # after the start, when it began to act
     notes: dict[str, Any] = {}
+
+    def shown_s(self, commit: int) -> float:
+        """When it first showed that commit or a later one, from the start. Infinite if it never did."""
+        place = bisect_left(self.shown_commits, commit)
+        return self.shown_ms[place] / 1000 if place < len(self.shown_ms) else math.inf
 
 
 class Audit(Struct):

@@ -158,25 +158,28 @@ class Report:
         self.add("  hourly upkeep", text, monthly_upkeep_dollars=dollars)
 
     def add_cpu(self, until: float | None = None) -> None:
-        """From the start until that moment, or the end. The machine's figure counts everything that ran on it."""
+        """From the start until that moment, or the end."""
         lead = self.results.lead
-        end = until or lead.marks["end"].time
-        uses = [(*_cores_used(host, lead.start, end), host.cores) for host in self.results.hosts]
+        self.add_host_cpu(lead.start, until or lead.marks["end"].time)
+        self._add_machines_cpu()
+        peak_mb = max((trace.peak_mb for trace in self.results.traces), default=0.0)
+        self.add("memory", f"the largest member reached {peak_mb:,.0f} MB, with its notes", member_peak_mb=peak_mb)
+        late_s = max((trace.late_s for trace in self.results.traces), default=0.0)
+        self.add("the start", f"the last member began {1000 * late_s:.0f} ms late", start_late_s=late_s)
+
+    def add_host_cpu(self, start: float, end: float) -> None:
+        """The machine's figure counts everything that ran on it."""
+        uses = [(*_cores_used(host, start, end), host.cores) for host in self.results.hosts]
         used, peak, store, cores = max(uses, key=lambda use: use[0] / use[3])
+        lag_s = self.results.lead.marks["end"].store_lag_s
+        text = f"ran {1000 * lag_s:.0f} ms late at p99" + (f", on {store:.1f} cores" if store else "")
+        self.add("the store", text, store_lag_s=lag_s)
         where = "the busiest host" if len(self.results.hosts) > 1 else "the machine"
         text = f"{where} used {used:.1f} of {cores} cores, {peak:.1f} at the peak"
         members_s = sum(trace.cpu_s for trace in self.results.traces)
         text += f"; members spent {members_s:,.1f} s in all" if members_s else ""
         figures = {"cores_used": used, "cores_peak": peak, "store_cores": store, "members_cpu_s": members_s}
         self.add("CPU", text, cores=cores, **figures)
-        self._add_machines_cpu()
-        peak_mb = max((trace.peak_mb for trace in self.results.traces), default=0.0)
-        self.add("memory", f"the largest member reached {peak_mb:,.0f} MB, with its notes", member_peak_mb=peak_mb)
-        late_s = max((trace.late_s for trace in self.results.traces), default=0.0)
-        self.add("the start", f"the last member began {1000 * late_s:.0f} ms late", start_late_s=late_s)
-        lag_s = lead.marks["end"].store_lag_s
-        text = f"ran {1000 * lag_s:.0f} ms late at p99" + (f", on {store:.1f} of those cores" if store else "")
-        self.add("the store", text, store_lag_s=lag_s)
 
     def add_checks(self, indirect: Sequence[Write] = ()) -> model.Model:
         results, audit = self.results, self.results.lead.audit

@@ -21,6 +21,7 @@ Step = Callable[[Actor], Awaitable[None]]
 Members = dict[int, Member]  # this host's, by their number in the whole fleet
 ANSWER_TIMEOUT_S = 180.0
 AGREEMENT_ATTEMPTS = 10
+SETTLE_S = 30.0
 
 
 class Scenario(msgspec.Struct, kw_only=True):
@@ -30,37 +31,32 @@ class Scenario(msgspec.Struct, kw_only=True):
     during: Callable[[BenchHarness, Members], None] | None = None  # each host's harness runs this from the start time
     before: Callable[[], None] | None = None  # and this once every member is prepared,
     after: Callable[[], None] | None = None  # and this when the timed part is over
+    join: Callable[[], int] | None = None  # in place of `Harness.join`, for this host's members
     faults: list[Fault] = []
     warm_up_s: float = 2.0  # between the last member opening and the start
     give_up_s: float = 600.0  # `act` is cancelled after this long
-    settle_s: float = 30.0  # a commit that has not shown by then never did
+    settle_s: float = SETTLE_S  # a commit that has not shown by then never did
 
 
 def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
     """Fills `harness.record`, with the marks "start" and "end" around the timed part."""
     harness.place(scenario.layout)
     seed = harness.seed()
-    harness.record.first_commit = max(harness.hosts.exchange(harness.join(harness.members)))
+    joined_at = scenario.join() if scenario.join else harness.join(harness.members)
+    harness.record.first_commit = max(harness.hosts.exchange(joined_at))
     harness.set_profile(timed=True)
     harness.hosts.measure_clock()
     harness.hosts.exchange()
     with tempfile.TemporaryDirectory(dir=harness.folder) as notes:
         members = {}
         for index in harness.members:
-            role = Role(
-                index,
-                str(harness.checkout(index)),
-                harness.run,
-                seed.records,
-                harness.options,
+            role = role_of(harness, index, harness.checkout(index))
+            role.prepare, role.act, role.writes_path = (
                 name_of(scenario.prepare),
                 name_of(scenario.act),
-                scenario.give_up_s,
-                scenario.settle_s,
-                harness.hosts.clock,
                 f"{notes}/{index}",
-                seed.large_records,
             )
+            role.give_up_s, role.settle_s = scenario.give_up_s, scenario.settle_s
             members[index] = harness.fleet.spawn(perform, role, harness.member_environ(index), [role.prepare, role.act])
         harness.fleet.hear(members.values(), SET_UP_TIMEOUT_S)
         if harness.hosts.leads:
@@ -75,7 +71,7 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
         harness.set_profile(timed=False)
         traces = _bring_to_one_commit(harness, alive)
         harness.fleet.forget(members.values())
-        harness.record.traces = [
+        harness.record.traces += [
             msgspec.convert(traces[member], Trace)
             if member in traces
             else trace_of_the_dead(index, Path(notes, str(index)))
@@ -85,6 +81,14 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
         if trace.member in harness.struck:
             trace.struck, trace.follows = harness.struck[trace.member], False
     audit.take(harness, seed)
+
+
+def role_of(harness: BenchHarness, index: int, checkout: Path) -> Role:
+    """With no steps yet. The store must have been seeded."""
+    options, records = harness.options, harness.record.seed.records if harness.record.seed else 0
+    role = Role(index, str(checkout), harness.run, records, options, "", "", 0.0, SETTLE_S, harness.hosts.clock, "")
+    role.large_records = harness.args.large_records
+    return role
 
 
 def _timed_part(harness: BenchHarness, scenario: Scenario, members: Members) -> list[Member]:
@@ -101,7 +105,8 @@ def _timed_part(harness: BenchHarness, scenario: Scenario, members: Members) -> 
         if scenario.during:
             scenario.during(harness, members)
         commits = harness.fleet.hear(members.values(), scenario.give_up_s + ANSWER_TIMEOUT_S, may_die=True)
-        last_commit = max(harness.hosts.exchange(max(commits.values(), default=0)))
+        of_leavers = [write.commit for trace in record.traces for write in trace.writes]  # which `during` has added
+        last_commit = max(harness.hosts.exchange(max([*commits.values(), *of_leavers], default=0)))
         harness.mark("acted")
         harness.fleet.tell(commits, last_commit)
         settled = harness.fleet.hear(commits, scenario.settle_s + ANSWER_TIMEOUT_S, may_die=True)

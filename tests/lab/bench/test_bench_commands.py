@@ -189,3 +189,8 @@ def test_the_demo_passes():
 def test_commands_and_a_shell_job_run_over_tls_with_a_role():
     run = figures("bench", "shell", "--repeats=1", "--only", "get", "job", *SMALL)
     assert run["passed"] and run["far_job_s"] > 0 and run["cloud_get_cpu_s"] > 0
+
+
+def test_a_shell_job_can_take_its_keys_from_a_credential_process():
+    run = figures("bench", "shell", "--repeats=1", "--only", "job", "--credential-process", "--quiet-store", *SMALL)
+    assert run["passed"] and run["cloud_job_s"] > 0

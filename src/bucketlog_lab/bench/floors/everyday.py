@@ -45,7 +45,7 @@ def visible_p99_s(setting: Setting, load: Load, dollars: float) -> float | None:
     machines = Counter({layout.machine_of(member): layout.site_of(member) for member in load.awake}.values())
     byte_dollars = {site: TRANSFER_DOLLARS_A_GB / 1e9 * (site in setting.links) for site in machines}
     poll_dollars = {site: machines[site] * (GET_DOLLARS + POLL_BYTES * byte_dollars[site]) for site in machines}
-    sightings, rounds_a_commit = _sightings(setting, load)
+    sightings, rounds_a_commit = sightings_of(setting, load)
 
     commit_dollars = (2 + rounds_a_commit) * PUT_DOLLARS
     commit_dollars += LONE_COMMIT_BYTES * sum(machines[site] * byte_dollars[site] for site in machines)
@@ -67,7 +67,7 @@ def visible_p99_s(setting: Setting, load: Load, dollars: float) -> float | None:
     return min(p99_s(power / 20) for power in range(8)) if left * MONTH_S > dollars / 2 else None
 
 
-def _sightings(setting: Setting, load: Load) -> tuple[list[Sighting], float]:
+def sightings_of(setting: Setting, load: Load) -> tuple[list[Sighting], float]:
     """Of commits by checkouts drawn at random, and the rounds that there are for each commit."""
     rng, layout, calls = random.Random(0), setting.layout, load.calls
 

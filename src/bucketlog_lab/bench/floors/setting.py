@@ -12,6 +12,7 @@ from bucketlog_lab.store import SiteLink
 from bucketlog_lab.store.settings import PROFILES, Latency, Profile
 
 COMMIT_BYTES = 66  # of log, for a typical commit in a large round
+PYTHON_START_S = 0.015
 NO_LINK = SiteLink(0.0, 1e18)
 
 

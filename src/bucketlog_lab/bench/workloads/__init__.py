@@ -5,8 +5,10 @@
 
 WORKLOADS = {
     "everyday": "2 commits a second with peaks of 50, seen by every checkout, with 1 request in 100 failing",
+    "recovery": "how soon 16 machines have news, and save writes, once 503s or expired keys have ended",
     "burst": "1,400 writers make 5,000 commits",
     "sustained": "1,400 writers commit for a minute, as fast as they can or at a set rate",
+    "large-fleet": "a scale model of 10,000 checkouts, with runners that come and go, batches, dashboards and jobs",
     "lone": "one writer, beside a plain swap loop",
     "writers": "64 writers, beside a plain swap loop, delta-rs and SlateDB",
     "tasks": "64 async tasks in one process, beside SlateDB",
@@ -32,6 +34,7 @@ WORKLOADS = {
     "outage": "the store is down for longer than the TTL while 1,400 jobs run",
     "import": "unsorted lines go into a new store, which is then joined; at several sizes it shows growth",
     "join": "from nothing to the first read, with and without the part cache, beside Litestream",
+    "cold-start": "a new process on an empty disk reads a record, saves a write or runs a job, near and far",
     "reads": "local gets, a prefix scan and an export, with a million changes since the snapshot",
     "snapshot": "a snapshot after a million changes, beside other writers",
     "rewind": "what a follower downloads after a rewind of a few commits",

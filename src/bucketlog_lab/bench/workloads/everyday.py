@@ -1,16 +1,14 @@
 """A quiet fleet with a peak a minute. Peaks and commits come at random times, each commit from any awake checkout."""
 
 import argparse
-import asyncio
 import random
 from bisect import bisect_left
-from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
 from bucketlog_lab.bench import combiner_faults, everyday_jobs, upkeep
-from bucketlog_lab.bench.actor import Actor
-from bucketlog_lab.bench.dataset import zipf_rank
+from bucketlog_lab.bench.actor import Actor, TimedStep
+from bucketlog_lab.bench.dataset import random_moments, zipf_rank
 from bucketlog_lab.bench.floors import everyday as floor
 from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
@@ -22,6 +20,7 @@ from bucketlog_lab.bench.trial import Members, Scenario, run_trial
 from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.fleet.harness import count
 from bucketlog_lab.store import Fault
+from bucketlog_lab.store.faults import REFUSALS
 
 PEAK_EVERY_S = 60
 LEAST_COMMITS = 1000  # so that a p99 means something
@@ -50,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--peak-rate", type=count, default=50, help="commits a second in a peak (%(default)s)")
     parser.add_argument("--peak-s", type=float, default=2.0, help="the length of each minute's peak (%(default)s)")
     parser.add_argument("--failing", type=float, default=0.01, help="the share of requests that fail (%(default)s)")
+    parser.add_argument("--failing-with", choices=REFUSALS, default="internal", metavar="FAULT", help="(%(default)s)")
     combiner_faults.add_arguments(parser)
     parser.add_argument("--fault-every-s", type=count, default=15, help="(%(default)s)")
 
@@ -82,11 +82,7 @@ def plan(options: dict[str, Any]) -> list[Call]:
     """Every member draws the same plan."""
     rng, members, seconds = random.Random(options["seed"]), awake(options), options["seconds"]
 
-    def moments(rate: float, length_s: float) -> Iterator[float]:
-        moment = 0.0
-        while rate > 0 and (moment := moment + rng.expovariate(rate)) < length_s:
-            yield moment
-
+    moments = partial(random_moments, rng)
     starts, length_s = peaks(options), options["peak_s"]
     times = [*moments(options["rate"], seconds), *strikes(options)]
     times += [start + s for start in starts for s in moments(options["peak_rate"] - options["rate"], length_s)]
@@ -117,13 +113,13 @@ async def prepare(actor: Actor) -> None:
     actor.may_be_killed = options["fault"] == "kill-combiner"
     actor.likely_new_ranks = partial(likely_new_ranks, actor, calls)
     await actor.open(follow=actor.index in members)
-    steps: list[tuple[float, Callable[[], Coroutine[Any, Any, object]]]] = [
+    steps: list[TimedStep] = [
         (call.moment, partial(actor.commit_typical, "quiet" if call.in_peak_s is None else "peak", call.first_rank))
         for call in calls
         if call.member == actor.index
     ]
     for number, (moment, length_s) in enumerate(
-        everyday_jobs.plan(options["seed"], len(runners(options)), options["seconds"])
+        everyday_jobs.plan(options["seed"], len(runners(options)) * everyday_jobs.JOBS_A_RUNNER_S, options["seconds"])
     ):
         if actor.index == members[-1 - number % len(members)]:
             if moment is None:
@@ -131,15 +127,12 @@ async def prepare(actor: Actor) -> None:
             else:
                 steps.append((moment, partial(everyday_jobs.submit, actor, number, length_s)))
     runner = everyday_jobs.Runner(actor) if actor.index in runners(options) else None
-    actor.plan = sorted(steps, key=lambda step: step[0]), runner
+    actor.plan = steps, runner
 
 
 async def act(actor: Actor) -> None:
     steps, runner = actor.plan
-    async with asyncio.TaskGroup() as tasks:
-        for moment, step in steps:
-            await actor.sleep_until(moment)
-            tasks.create_task(step())
+    await actor.take_steps(steps)
     if runner:
         await actor.sleep_until(actor.options["seconds"] + JOBS_END_AFTER_S)
         await runner.finish()
@@ -161,7 +154,7 @@ def measure(harness: BenchHarness) -> None:
         prepare=prepare,
         act=act,
         during=during,
-        faults=[Fault("internal", probability=args.failing)] if args.failing else [],
+        faults=[Fault(args.failing_with, probability=args.failing)] if args.failing else [],
         warm_up_s=5 + IDLE_AFTER_S * some_sleep + CENSUS_S * (some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS),
         give_up_s=options["seconds"] + FINISH_S,
     )
@@ -199,7 +192,7 @@ def report(results: Results) -> Report:
         f"{options['checkouts']:,} checkouts ({len(awake(options)):,} awake, {len(runners(options)):,} runners) "
         f"for {options['seconds']} s, "
         f"{options['rate']} commits a second and {options['peak_rate']} for {options['peak_s']:g} s a minute, "
-        f"{options['failing']:.0%} of requests failing"
+        f"{options['failing']:.0%} of requests failing ({options['failing_with']})"
     )
     report = Report(results, title, ["saved_p50_s", "saved_p99_s", "monthly_dollars", "visible_p50_s", "visible_p99_s"])
     report.add_outcomes()

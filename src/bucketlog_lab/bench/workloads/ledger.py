@@ -36,11 +36,10 @@ def measure(harness: BenchHarness) -> None:
     seed, workspace = harness.seed(), harness.checkout(0)
     harness.join(range(1))
     harness.say(f"writing {harness.args.jobs:,} jobs")
-    newest = harness.call(_fill, (str(workspace), harness.args.jobs))
+    newest = harness.call(fill_ledger, (str(workspace), harness.args.jobs))
     harness.set_profile(timed=True)
     command, env = [str(harness.command), "-C", str(workspace)], isolated(harness.environ("engineer"))
-    # An installed package is compiled.
-    env |= {"PYTHONDONTWRITEBYTECODE": "", "PYTHONPYCACHEPREFIX": str(harness.scratch / "bytecode")}
+    env |= harness.keeping_bytecode()
     times = harness.record.notes["times"] = {name: list[float]() for name in (*LISTINGS, "runner")}
     (workspace / "bucketlog.toml").write_text('[jobs.hello]\ncommand = ["echo", "hello"]\n')
     for compiling in ["job", "list", "--state", "running"], ["work", "--until-idle"]:
@@ -63,7 +62,7 @@ def measure(harness: BenchHarness) -> None:
     churn.check_contents(harness, workspace, seed)
 
 
-async def _fill(_: Link, task: tuple[str, int]) -> dict[str, list[str]]:
+async def fill_ledger(_: Link, task: tuple[str, int]) -> dict[str, list[str]]:
     """Gives the ids that each listing should show."""
     (workspace, total), rng, began = task, random.Random(0), time.time() - 86_400
     listed: dict[str, list[str]] = {name: [] for name in LISTINGS}

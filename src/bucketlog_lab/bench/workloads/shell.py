@@ -17,9 +17,9 @@ from typing import Any
 
 from bucketlog import aio
 from bucketlog_lab.bench import churn
-from bucketlog_lab.bench.floors.setting import Setting
+from bucketlog_lab.bench.floors.setting import PYTHON_START_S, Setting
 from bucketlog_lab.bench.footprint import run_measured
-from bucketlog_lab.bench.gateway import open_gateway
+from bucketlog_lab.bench.gateway import open_gateway, with_credential_process
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.layout import CLOUD, FAR, LINKS, OFFICE
 from bucketlog_lab.bench.records import Results
@@ -37,7 +37,7 @@ CASES = {
     "job": "five gets and five puts",
 }
 OTHER_WRITERS, COMMITS_PER_S = 6, 2
-PYTHON_START_S, HALF_A_POLL_S = 0.015, 0.15
+HALF_A_POLL_S = 0.15
 
 _SCRIPT = """
 set -e; TIMEFORMAT='%R %U %S'
@@ -53,6 +53,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--repeats", type=count, default=9, help="of each, after one to warm up (%(default)s)")
     parser.add_argument("--only", choices=CASES, nargs="+", default=list(CASES), help="leave the others out")
     parser.add_argument("--quiet-store", action="store_true", help="nobody else commits")
+    parser.add_argument("--credential-process", action="store_true", help="keys come from one, and not from a role")
 
 
 def measure(harness: BenchHarness) -> None:
@@ -98,11 +99,10 @@ class _Site:
         link = None if args.all_near or args.profile == "none" else LINKS.get(self._name)
         folder = harness.scratch / self._name
         self._environ = await open_gateway(stack, harness.store.endpoint, link.round_trip_s if link else 0.0, folder)
-        self._environ |= harness.variables | {
-            "PATH": f"{harness.command.parent}:{os.environ['PATH']}",
-            "PYTHONDONTWRITEBYTECODE": "",  # an installed package is compiled
-            "PYTHONPYCACHEPREFIX": str(harness.scratch / "bytecode"),
-        }
+        if args.credential_process:
+            self._environ = with_credential_process(self._environ, folder)
+        self._environ |= harness.variables | harness.keeping_bytecode()
+        self._environ["PATH"] = f"{harness.command.parent}:{os.environ['PATH']}"
         (self._workspace / "bucketlog.toml").write_text(_JOBS)
         line, quiet = [str(harness.command), "work", "-j", "4", "--queue", self._name], subprocess.DEVNULL
         runner = subprocess.Popen(line, cwd=self._workspace, env=isolated(self._environ), stdout=quiet, stderr=quiet)
@@ -171,7 +171,8 @@ def report(results: Results) -> Report:
     cases, setting = results.options["only"], Setting.of(results)
     load = "in a quiet store" if results.options["quiet_store"] else f"beside {COMMITS_PER_S} commits a second"
     headline = [f"{site}_{case}_s" for case in cases for site in SITES]
-    report = Report(results, f"commands over TLS with a role, {load}", headline)
+    keys = "a `credential_process`" if results.options["credential_process"] else "a role"
+    report = Report(results, f"commands over TLS with {keys}, {load}", headline)
     for case in cases:
         for site in SITES:
             seconds, cpu_s = zip(*results.lead.notes[site][case], strict=True)

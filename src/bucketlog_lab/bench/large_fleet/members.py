@@ -1,0 +1,98 @@
+"""What each lasting checkout of the model does: the sample's runners, laptops and dashboards, and the stand-ins."""
+
+import asyncio
+import contextlib
+from functools import partial
+from typing import Any, NamedTuple
+
+from bucketlog import OutcomeUnknown, Unavailable
+from bucketlog_lab.bench.actor import Actor, TimedStep
+from bucketlog_lab.bench.dataset import FIRST_TS, TS_BITS
+from bucketlog_lab.bench.everyday_jobs import Runner
+from bucketlog_lab.bench.footprint import resident_mb
+from bucketlog_lab.bench.large_fleet import practice
+from bucketlog_lab.bench.large_fleet.plan import SLOTS_A_STAND_IN, STAND_IN_SITES, Plan, batches_prefix, job_name
+from bucketlog_lab.bench.layout import CLOUD
+from bucketlog_lab.bench.records import Changes
+
+SEEDED_PREFIX = "tests/"
+QUESTION_EVERY_S = 5.0
+SUBMIT_AGAIN_S = 1.0
+
+
+class Answer(NamedTuple):
+    prefix: str
+    since: int
+    commit: int
+    failures: int
+    seconds: float
+
+
+async def prepare(actor: Actor) -> None:
+    actor.trace.notes["unopened_mb"] = resident_mb()
+    plan, runner = Plan(actor.options), None
+    site = plan.lasting.site_of(actor.index)
+    await actor.open(follow=site in STAND_IN_SITES)
+    steps: list[TimedStep] = [(at, actor.commit_typical) for at, member in plan.commits if member == actor.index]
+    if actor.index in plan.writers:
+        for number, job in list(enumerate(plan.jobs))[plan.writers.index(actor.index) :: len(plan.writers)]:
+            if job.moment is not None:
+                steps.append((job.moment, partial(_submit, actor, plan, [number])))
+    elif actor.index == plan.publisher:
+        for number, records in enumerate(plan.old_batches):
+            await actor.save(_batch(actor, number, records))
+        for number, (at, records) in enumerate(plan.batches):
+            steps.append((at, partial(_publish, actor, len(plan.old_batches) + number, records, number)))
+        if under_way := [number for number, job in enumerate(plan.jobs) if job.moment is None]:
+            await _submit(actor, plan, under_way)
+    elif actor.index in plan.dashboards:
+        steps.append((0.0, partial(_keep_asking, actor, plan)))
+    elif actor.index in plan.job_stand_ins:
+        runner = Runner(actor, job_name(actor.run, is_for_sample=False), SLOTS_A_STAND_IN)
+    elif site == CLOUD:
+        runner = Runner(actor, job_name(actor.run, is_for_sample=True))
+    actor.plan = steps, runner, plan.leaves
+
+
+async def act(actor: Actor) -> None:
+    steps, runner, leaves = actor.plan
+    await actor.take_steps(steps)
+    await actor.sleep_until(leaves)
+    if runner:
+        await runner.finish()
+
+
+async def _submit(actor: Actor, plan: Plan, numbers: list[int]) -> None:
+    jobs: list[Any] = [
+        {"name": job_name(actor.run, job.is_for_sample), "id": f"{actor.run}-{number}", "args": job.length_s}
+        for number, job in ((number, plan.jobs[number]) for number in numbers)
+    ]
+    while True:  # they have ids, so it is safe to repeat
+        with contextlib.suppress(Unavailable, OutcomeUnknown):
+            await actor.db.commit(submit=jobs)
+            return
+        await asyncio.sleep(SUBMIT_AGAIN_S)
+
+
+def _batch_prefix(actor: Actor, number: int) -> str:
+    return f"{batches_prefix(actor.run)}{number:06d}/"
+
+
+def _batch(actor: Actor, number: int, records: int) -> Changes:
+    return {f"{_batch_prefix(actor, number)}test-{test:05d}": actor.value() for test in range(records)}
+
+
+async def _publish(actor: Actor, number: int, records: int, oldest: int) -> None:
+    await actor.commit(_batch(actor, number, records), label="batch")
+    await practice.expire(actor, _batch_prefix(actor, oldest))
+
+
+async def _keep_asking(actor: Actor, plan: Plan) -> None:
+    answers = actor.trace.notes["answers"] = []
+    while actor.now() < actor.start + plan.ends:
+        for prefix in batches_prefix(actor.run), SEEDED_PREFIX:
+            since, began = FIRST_TS + actor.random.getrandbits(TS_BITS - 1), actor.now()
+            with contextlib.suppress(Unavailable):
+                commit, failures = await practice.count_failures(actor.db, prefix, since)
+                answers.append(Answer(prefix, since, commit, failures, actor.now() - began))
+        await asyncio.sleep(min(QUESTION_EVERY_S, actor.start + plan.ends - actor.now()))

@@ -1,0 +1,164 @@
+"""The model's figures, each beside its floor, and the checks of what only this workload asks."""
+
+from collections import defaultdict
+from statistics import median
+
+import msgspec
+
+from bucketlog_lab.bench.floors import large_fleet as floor
+from bucketlog_lab.bench.floors.cold_start import cold_start_s
+from bucketlog_lab.bench.floors.setting import Setting
+from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs
+from bucketlog_lab.bench.large_fleet.members import SEEDED_PREFIX, Answer
+from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, Plan, batches_prefix
+from bucketlog_lab.bench.large_fleet.throwaways import Stay
+from bucketlog_lab.bench.layout import LINKS, MONTH_S, THROWAWAY, TRANSFER_DOLLARS_A_GB
+from bucketlog_lab.bench.model import Model
+from bucketlog_lab.bench.records import Results, Trace, Write
+from bucketlog_lab.bench.report import Report, quantile
+from bucketlog_lab.store import Stats
+from bucketlog_lab.store.stats import Row
+
+AFTER_A_PEAK_S = 10.0  # commits called in this time count with it
+BEFORE_LEAVING_S = 5.0  # a throw-away runner is not timed on later commits, since leaving makes it catch up
+BILLED_AS = {"GET": "reads", "HEAD": "reads", "PUT": "writes", "POST": "writes", "DELETE": "writes", "LIST": "listings"}
+FLOOR = "modelled floor {:.2f} s"
+
+
+class FleetReport(Report):
+    def __init__(self, results: Results) -> None:
+        options, self.plan, self.setting = results.options, Plan(results.options), Setting.of(results)
+        title = f"a scale model, with {100 * options['share']:g}% of 10,000 checkouts, for {options['seconds']} s"
+        headline = ["visible_p99_s", "peak_visible_p99_s", "cold_start_p50_s", "together_p99_s", "monthly_dollars"]
+        super().__init__(results, title, headline)
+        self._traces = {
+            site: [t for t in results.traces if self.layout.site_of(t.member) == site] for site in FULL_SIZE.sizes
+        }
+        self._stays = {trace.member: msgspec.convert(trace.notes["stay"], Stay) for trace in self._traces[THROWAWAY]}
+
+    def add_scale(self) -> None:
+        options, marks = self.results.options, self.results.lead.marks
+        text = f"checkouts, the links' bandwidth, and the poll budget: {self.plan.polls_per_s:,.0f} a second for "
+        self.add("scaled down", f"{text}{options['poll_budget']:,}; also the store, to the records above")
+        text = f"{options['rate']} commits a second, {options['peak_rate']:,} for {options['peak_s']:g} s, "
+        text += f"{options['records_a_day']:,} results and {options['jobs_a_day']:,} jobs a day, "
+        self.add("not scaled", f"{text}and the bucket's limits")
+        first_ms, last_ms = marks["timed"].pace_ms, marks["billed"].pace_ms
+        self.add("the pace", f"{first_ms:,} ms at the start, and {last_ms:,} at the end", pace_ms=last_ms)
+
+    def add_commits(self) -> None:
+        plan, start, peak_s = self.plan, self.results.lead.start, self.results.options["peak_s"]
+        kinds: dict[str, list[Write]] = defaultdict(list)
+        for write in (write for write in self.results.writes if plan.begins <= write.called - start < plan.ends):
+            in_peak = 0 <= write.called - start - plan.peak_at < peak_s + AFTER_A_PEAK_S
+            kinds[write.label or ("peak" if in_peak else "usual")].append(write)
+        floors = floor.visible_p99_s(self.setting, plan) if self.setting else {}
+        for kind, label, prefix in ("usual", "call to visible", ""), ("peak", "the same, at the peak", "peak_"):
+            waits = {
+                site: [s for t in traces for s in self._waits(t, kinds[kind])] for site, traces in self._traces.items()
+            }
+            for site, seconds in {"": [s for own in waits.values() for s in own], **waits}.items():
+                name = f"{prefix}{site}_visible" if site else f"{prefix}visible"
+                self.add_spread(f"  at {site}" if site else label, name, seconds)
+                if self.setting:
+                    is_held_up = kind == "peak" and site in self.setting.links
+                    self.add_floor(
+                        f"{name}_p99_s", floors[site] + (is_held_up and floor.peak_backlog_s(plan, site)), FLOOR
+                    )
+        for kind in "usual", "peak", "batch", "expiry":
+            self.add_spread(f"wait for saved, {kind}", f"{kind}_saved", [write.wait_s for write in kinds[kind]])
+
+    def add_cold_starts(self) -> None:
+        for label, name, is_together in ("a cold start", "cold_start", False), ("  many together", "together", True):
+            stays = [stay for stay in self._stays.values() if stay.is_together == is_together]
+            self.add_spread(label, name, [stay.cold_start_s for stay in stays if stay.cold_start_s is not None])
+            if self.setting:
+                self.add_floor(f"{name}_p50_s", cold_start_s(self.setting, THROWAWAY, writes=1), FLOOR)
+
+    def add_memory_and_cpu(self) -> None:
+        lead, dashboards = self.results.lead, self.plan.dashboards
+        groups = {site: [t for t in traces if t.member not in dashboards] for site, traces in self._traces.items()}
+        groups["dashboard"] = [trace for trace in self.results.traces if trace.member in dashboards]
+        for name, traces in ((name, traces) for name, traces in groups.items() if traces):
+            sizes, unopened_mb = [t.peak_mb for t in traces], median(t.notes["unopened_mb"] for t in traces)
+            text = f"median {median(sizes):,.0f} MB, most {max(sizes):,.0f}"
+            figures = {f"{name}_peak_mb": median(sizes)}
+            if name != THROWAWAY:
+                percent = 100 * median(trace.cpu_s for trace in traces) / (lead.marks["end"].time - lead.start)
+                text, figures[f"{name}_cpu_percent"] = f"{text}; {percent:.1f}% of a core", percent
+            self.add(f"a checkout, {name}", text, **figures)
+            self.add_floor(f"{name}_peak_mb", unopened_mb, "{:.0f} MB before it opened")
+        self.add_host_cpu(lead.start + self.plan.begins, lead.start + self.plan.ends)
+
+    def add_full_size_bill(self) -> None:
+        """The sample's reads and transfer are scaled up. Writes and listings follow the log, which is at full rate."""
+        marks, has_links = self.results.lead.marks, not self.results.options["all_near"]
+        traffic, months = marks["billed"].since(marks["timed"]), (marks["billed"].time - marks["timed"].time) / MONTH_S
+        serving = Stats(msgspec.convert(self.results.lead.notes["serving"], list[Row]))
+        traffic = Stats([*(traffic - serving).rows, *(row._replace(site="") for row in serving.rows)])
+        parts: dict[str, dict[str, float]] = {part: defaultdict(float) for part in (*BILLED_AS.values(), "transfer")}
+        for row in traffic.rows:
+            times = 1 / self.plan.share_of(row.site) if row.site in FULL_SIZE.sizes else 1
+            part, site = BILLED_AS[row.kind], row.site if row.site in FULL_SIZE.sizes else "stand-ins and combiners"
+            parts[part][site] += row.dollars() / months * (times if part == "reads" else 1)
+            if has_links and row.site in LINKS:
+                parts["transfer"][site] += times * row.bytes_out / 1e9 * TRANSFER_DOLLARS_A_GB / months
+        floors, total = floor.monthly_dollars(self.plan, has_links), sum(sum(part.values()) for part in parts.values())
+        self.add("a month's bill", f"${total:,.0f}, modelled at full size", monthly_dollars=round(total))
+        self.add_floor("monthly_dollars", sum(floors.values()), "modelled floor ${:,.0f}")
+        for part, sites in parts.items():
+            each = ", ".join(f"{site} {dollars:,.0f}" for site, dollars in sites.items() if round(dollars))
+            name, dollars = f"monthly_{part}_dollars", round(sum(sites.values()))
+            self.add(f"  {part}", f"${dollars:,}: {each or 'none'}", **{name: dollars})
+            self.add_floor(name, floors[part], "modelled floor ${:,.0f}")
+        self._add_downloads(traffic, months * MONTH_S)
+
+    def add_jobs_and_checks(self) -> None:
+        traces, run = self.results.traces, self.results.lead.run
+        started_at = {job: at for trace in traces for job, at in trace.notes.get("started_at", {}).items()}
+        for label, name, is_for_sample in (
+            ("submit to start", "job_start", True),
+            ("  at a stand-in", "rest_job_start", False),
+        ):
+            waits = [
+                started_at.get(f"{run}-{number}", float("inf")) - self.results.lead.start - job.moment
+                for number, job in enumerate(self.plan.jobs)
+                if job.is_for_sample == is_for_sample and job.moment is not None and job.moment >= self.plan.begins
+            ]
+            self.add_spread(label, name, waits)
+        starts = [Start(*start) for trace in traces for start in trace.notes.get("starts", [])]
+        self._check_answers(add_checks_with_jobs(self, {start.job for start in starts}, starts))
+
+    def _waits(self, trace: Trace, writes: list[Write]) -> list[float]:
+        """For each of these commits that another checkout made while this one was there."""
+        stay, start, waits = self._stays.get(trace.member), self.results.lead.start, []
+        for write in (write for write in writes if write.commit and write.member != trace.member):
+            if stay is None or stay.opened <= write.called - start <= stay.left - BEFORE_LEAVING_S:
+                waits.append(start + trace.shown_s(write.commit) - write.called)
+        return waits
+
+    def _add_downloads(self, traffic: Stats, seconds: float) -> None:
+        for site, size in FULL_SIZE.sizes.items():
+            own, checkouts = traffic.at(site), size * self.plan.share_of(site)
+            kb_per_s, requests = (amount / seconds / checkouts for amount in (own.bytes_out() / 1e3, own.requests()))
+            text = f"{kb_per_s:,.1f} kB down and {requests:.2f} requests a second"
+            self.add(
+                f"each checkout, {site}", text, **{f"{site}_kb_per_s": kb_per_s, f"{site}_requests_per_s": requests}
+            )
+
+    def _check_answers(self, model: Model) -> None:
+        seed, batches = self.results.lead.seed, batches_prefix(self.results.lead.run)
+        answers = [Answer(*answer) for trace in self.results.traces for answer in trace.notes.get("answers", [])]
+        seeded = [value for _, value in seed.records_under(SEEDED_PREFIX)] if seed else []
+        for answer in answers:
+            values = model.values_under(batches, answer.commit) if answer.prefix == batches else seeded
+            failures = sum(value["state"] == "failed" and value["ts"] >= answer.since for value in values)
+            if failures != answer.failures:
+                self.problems.append(f"a dashboard was given {answer}, and there were {failures}")
+        for label, name, prefix in (
+            ("a count of results", "results", batches),
+            (f"  of {len(seeded):,} seeded", "seeded", SEEDED_PREFIX),
+        ):
+            seconds = [answer.seconds for answer in answers if answer.prefix == prefix]
+            text = f"median {quantile(seconds, 0.5):.3f} s; {len(seconds):,} answers checked"
+            self.add(label, text, **{f"{name}_count_s": quantile(seconds, 0.5), f"{name}_counts": len(seconds)})

@@ -1,0 +1,86 @@
+"""Runners that start on an empty disk, read a few keys, commit, take jobs for some minutes, and leave."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from bucketlog_lab.bench.actor import Actor, Role
+from bucketlog_lab.bench.dataset import seeded_record, zipf_rank
+from bucketlog_lab.bench.everyday_jobs import Runner
+from bucketlog_lab.bench.footprint import resident_mb
+from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.large_fleet import practice
+from bucketlog_lab.bench.large_fleet.plan import Plan, Visit, job_name
+from bucketlog_lab.bench.layout import THROWAWAY
+from bucketlog_lab.bench.records import Trace
+from bucketlog_lab.bench.trial import role_of
+from bucketlog_lab.fleet import Link, Member
+from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S
+
+ABSENT_READS = 2
+
+
+class Stay(msgspec.Struct):
+    """From the start of the trial."""
+
+    cold_start_s: float | None  # None if it was there at the start
+    is_together: bool
+    opened: float
+    left: float
+
+
+class Throwaways:
+    """The harness's side. All are forked beforehand, and each waits for its time."""
+
+    def __init__(self, harness: BenchHarness, plan: Plan, folder: Path) -> None:
+        self._harness, self._plan, self._folder = harness, plan, folder
+        self._members: list[Member] = []
+
+    def spawn(self) -> None:
+        harness = self._harness
+        harness.record.layout = layout = self._plan.layout
+        for visit, machine in zip(self._plan.visits, layout.machines(THROWAWAY), strict=True):
+            disk, first = self._folder / layout.machine_of(machine[0]), len(self._members)
+            for index in machine:
+                task = role_of(harness, index, disk / str(index)), harness.url, visit
+                environ = harness.environ(harness.client(index), disk / "cache")
+                self._members.append(harness.fleet.spawn(_visit, task, environ))
+            harness.fleet.hear(self._members[first:], SET_UP_TIMEOUT_S)
+
+    def start(self) -> None:
+        self._harness.fleet.tell(self._members, self._harness.record.start)
+
+    def wait_for_traces(self) -> list[Trace]:
+        return msgspec.convert(list(self._harness.fleet.hear(self._members, SET_UP_TIMEOUT_S).values()), list[Trace])
+
+
+async def _visit(link: Link, task: Any) -> Trace:
+    role, url, visit = msgspec.convert(task, tuple[Role, str, Visit])
+    actor, cold_start_s = Actor(role), None
+    actor.trace.notes["unopened_mb"] = resident_mb()
+    if visit.arrives is None:
+        await _start(actor, url, role.seeded_records)
+    actor.start = await link.ask()
+    if visit.arrives is not None:
+        await actor.sleep_until(visit.arrives)
+        await _start(actor, url, role.seeded_records)
+        cold_start_s = actor.now() - actor.start - visit.arrives
+    opened, runner = actor.now() - actor.start, Runner(actor, job_name(actor.run, is_for_sample=True))
+    await actor.sleep_until(visit.leaves)
+    actor.trace.notes["stay"] = Stay(cold_start_s, visit.is_together, opened, actor.now() - actor.start)
+    await runner.finish()
+    await actor.leave()
+    return actor.trace
+
+
+async def _start(actor: Actor, url: str, seeded_records: int) -> None:
+    """From an empty disk to its first saved commit."""
+    await practice.join_runner(url, actor.checkout)
+    await actor.open(follow=True)
+    number = (zipf_rank(actor.random) - 1) % seeded_records
+    await actor.read(seeded_record(number)[0], number)
+    for _ in range(ABSENT_READS):
+        await actor.read(f"{seeded_record(actor.random.randrange(seeded_records))[0]}.absent")
+    await actor.read(actor.key(zipf_rank(actor.random)))
+    await actor.save(actor.three_records())
