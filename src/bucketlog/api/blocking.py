@@ -199,6 +199,7 @@ class Database(Writes):
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
     gc = _blocking(AsyncDatabase.gc)
+    set_wait_for_spares = _blocking(AsyncDatabase.set_wait_for_spares)
     set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
     verify = _blocking(AsyncDatabase.verify)
     rewind = _blocking(AsyncDatabase.rewind)

@@ -576,6 +576,14 @@ class AsyncDatabase(AsyncWrites):
 
         return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
 
+    async def set_wait_for_spares(self, wait: bool) -> Saved:
+        """Commit whether each of the store's writes is saved only once its round is stored outside `head` too."""
+        from bucketlog.maintenance.spare_wait import set_wait_for_spares
+
+        if not isinstance(wait, bool):
+            raise InvalidInput(f"wait must be True or False, not {wait!r}.")
+        return Saved.of(await set_wait_for_spares(self._checkout, wait, ambient_fences(self._checkout)))
+
     async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
         """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""
         from bucketlog.snapshots.verification import verify_bucket, verify_checkout

@@ -163,6 +163,7 @@ class BucketStatus(Struct, frozen=True):
     is_default_budget: bool
     awake_machines: int | None  # roughly; None for a fleet that is too small to need counting
     poll_dollars: float  # what one awake machine's polls cost in a month, at S3's price
+    waits_for_spares: bool  # a write is saved only once its round is stored outside `head` too
 
     @classmethod
     def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":
@@ -182,6 +183,7 @@ class BucketStatus(Struct, frozen=True):
             is_default_budget=polling.budget is None,
             awake_machines=round(polling.machines) or None,
             poll_dollars=_DOLLARS_A_MONTH_PER_POLL_PER_S / pace_s,
+            waits_for_spares=index.waits_for_spares,
         )
 
 

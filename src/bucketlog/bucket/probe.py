@@ -55,6 +55,16 @@ async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s
     return probe.expiration
 
 
+async def require_refusal_of_deleted(bucket: Bucket, env: Environment, timeout_s: float) -> None:
+    """Raises `JoinRefused` unless the server also refuses to swap an object that has been deleted."""
+    await require_conditional_writes(bucket, env, timeout_s, keep=False)
+    probe = _Probe(bucket, env, timeout_s)
+    try:
+        await probe.swap_deleted()
+    finally:
+        await probe.clean_up(_CLEANUP_TIMEOUT_S)
+
+
 class _Probe:
     def __init__(self, bucket: Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
@@ -95,6 +105,26 @@ class _Probe:
         second = await self._race(key, first)
         await self._expect_refusal(key, first.etag, "ignores If-Match: it accepted a write with an outdated ETag")
         await self._check_reads(key, first, second)
+
+    async def swap_deleted(self) -> None:
+        key = self._keys[0]
+        etag = (await self._race(key, None)).etag
+        await self._settle(Action.DELETE, lambda wait_s: self._bucket.delete([key], timeout_s=wait_s))
+
+        async def attempt(wait_s: float) -> Stored | Unknown | None:
+            answer = await self._put(key, self._new_body(), etag, wait_s)
+            return (
+                None
+                if isinstance(answer, Unknown) and (answer.hint is Hint.MISSING or answer.status == 412)
+                else answer
+            )
+
+        for _ in range(RACES):  # one refusal may be a passing fault
+            if await self._settle(Action.WRITE, attempt):
+                raise JoinRefused(
+                    f"The server of {self._bucket.url} accepts If-Match for an object that has been deleted, so a "
+                    "store there must wait for its spares. Nothing was changed."
+                )
 
     async def clean_up(self, timeout_s: float) -> None:
         if self._may_have_written:

@@ -1,4 +1,4 @@
-"""Decides when a round that `head` has shown is *confirmed*: its writes may be called saved, and it may be built on.
+"""Decides when a round that `head` has shown is *confirmed*: only then are its writes called saved.
 
 Each round says whether its store waits for spares, so every process holds it to the same rule. If not, `head` is
 enough. If so, it also takes three facts:
@@ -10,7 +10,8 @@ enough. If so, it also takes three facts:
    either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
    `head` that is sent afterwards must still descend from the round.
 
-A round that has a successor is confirmed, since whoever built on it came through here.
+With the first two it is *secured*, and may be built on. So a round that has a successor is confirmed: its spare was
+stored while `head` could still be swapped.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ from bucketlog.tasks import stop
 T = TypeVar("T")
 
 PROMPT_SPARE_S: Final = 2.0
+_MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
@@ -45,39 +47,46 @@ class Unconfirmed(Unavailable):
 
 
 class Confirmer:
-    """Each public method raises unless the round is confirmed."""
-
     def __init__(self, client: BucketClient, replica: Replica, whole_head: Callable[[], Awaitable[Head]]) -> None:
         self._client = client
         self._replica = replica
         self._whole_head = whole_head
-        self._confirmed = b""  # the chain of the last round that was waited for
+        self._secured = self._confirmed = b""  # the chains of the last rounds that were
 
     def must_wait_for(self, frame: Frame) -> bool:
         return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= self._replica.known.round
 
     async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
         """For a round of the log that this process has seen."""
-        known = self._replica.known
-        await self._confirm(frame, lineage_before, known.etag, known.confirmed, is_own=False)
-
-    async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
-        """For a swap that has just succeeded."""
-        await self._confirm(head.frames[-1], _lineage_before(head, head.frames[-1]), etag, sent, is_own=True)
+        if self.must_wait_for(frame):
+            known = self._replica.known
+            await self._confirm(frame, lineage_before, known.etag, known.confirmed, is_own=False)
 
     async def confirm_last(self, head: Head) -> None:
-        """Whoever made its last round may have died before confirming it."""
         if head.frames:
             await self.confirm(head.frames[-1], _lineage_before(head, head.frames[-1]))
 
+    async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
+        """For a swap that has just succeeded."""
+        if (frame := head.frames[-1]).waits_for_spare:
+            await self._confirm(frame, _lineage_before(head, frame), etag, sent, is_own=True)
+
     async def before_swap(self, head: Head) -> None:
-        """If the store has just begun to wait, earlier rounds may lack spares, and later ones are useless without."""
-        await self.confirm_last(head)
-        if [frame.waits_for_spare for frame in head.unsealed()[-2:]] == [False, True]:
+        """Whoever made its last round may have died before securing it."""
+        if head.frames and self.must_wait_for(frame := head.frames[-1]):
+            await self._secure(frame, _lineage_before(head, frame), self._replica.known.etag, is_own=False)
+        if [each.waits_for_spare for each in head.unsealed()[-2:]] == [False, True]:
+            # The store has just begun to wait. Earlier rounds may lack spares, and a recovery cannot pass a gap.
             await _answered(spare_unsealed(self._client, head))
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
-        if not (frame.waits_for_spare if is_own else self.must_wait_for(frame)):
+        await self._secure(frame, lineage_before, etag, is_own)
+        if self._client.env.age_s(shown) > PROMPT_SPARE_S and not await _answered(self._is_still_in_log(frame)):
+            raise Unavailable(f"The store may have been recovered without round {frame.round}, whose spare came late")
+        self._confirmed = frame.chain
+
+    async def _secure(self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool) -> None:
+        if frame.chain == self._secured:
             return
         client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(get_start(client, names.ANCHOR, _START_BYTES))
@@ -89,7 +98,6 @@ class Confirmer:
                     "put back, so `head` may lack saved writes",
                     advice="Run `bucketlog recover`, which finds them.",
                 )
-            is_prompt = client.env.age_s(shown) <= PROMPT_SPARE_S
             if isinstance(await anchor, Unknown) and await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
@@ -97,13 +105,12 @@ class Confirmer:
                 )
         finally:
             await stop(anchor)
-        if not (is_prompt or await _answered(self._is_still_in_log(frame))):
-            raise Unavailable(f"The store may have been recovered without round {frame.round}, whose spare came late")
-        self._confirmed = frame.chain
+        self._secured = frame.chain
 
     async def _claim_spare(self, key: str, frame: Frame, is_absent: bool) -> bytes | None:
         """None once it is the round's. Otherwise, what `head` should be instead."""
         client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
+        makers_until = self._replica.known.advanced_at + _MAKERS_TIME_S
 
         async def attempt() -> bool | Unknown:
             """False if the spare seems to be another round's."""
@@ -116,6 +123,9 @@ class Confirmer:
                     return found
                 if not found.may_be_missing and await _is_listed(client, key, store_id, frame):
                     return True
+                if found.may_be_missing and client.env.now() < makers_until:  # or a whole crowd would store it
+                    await asyncio.sleep(_LOOK_GAP_S)
+                    return await attempt()
             if isinstance(stored := await spares.put(key, [frame]), Stored):
                 return True
             was_guessed, is_absent = is_absent, False
@@ -144,6 +154,8 @@ class Confirmer:
         return await is_emptied(self._client, self._replica.known.head or await self._current_head())
 
     async def _is_still_in_log(self, frame: Frame) -> bool:
+        if any(later.follows(frame) for later in self._replica.latest):
+            return True
         if isinstance(reply := await get_start(self._client, names.HEAD, HEADER_ROOM), Fetched):
             with suppress(Corrupt):
                 if HeadBytes(reply.body).header.position.chain == frame.chain:

@@ -57,7 +57,9 @@ class Lag:
 
     def note_post(self, writes: Sequence[Errand], facts: Facts, now: float) -> None:
         self._keep(set(facts.writes).difference(writes))
-        self._questions.append(_Question(writes, now, now + timing.first_look_s(facts.known.combining) + _ASK_GAP_S))
+        waits = facts.known.waits_for_spares  # and then so does the answer
+        first_ask_s = timing.first_look_s(facts.known.combining, waits) + timing.spare_s(waits) + _ASK_GAP_S
+        self._questions.append(_Question(writes, now, now + first_ask_s))
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """The facts as if the copy had kept up. None if it has, or nothing fresh is known of the log."""

@@ -41,7 +41,8 @@ class Posting:
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
-        look_at = max(now + timing.first_look_s(info), min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
+        first_look_s = timing.first_look_s(info, facts.known.waits_for_spares)
+        look_at = max(now + first_look_s, min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
         self._look_at = look_at if len(due) == len(facts.writes) else min(self._look_at, look_at)
         return [Send(due)]
 
@@ -74,7 +75,8 @@ class Posting:
         return is_ignored or facts.known.confirmed_at - self._waited_from(facts) > patience_s
 
     def _send_at(self, write: Errand, facts: Facts) -> float:
-        resend_s = timing.resend_s(facts.known.combining, facts.distance_s, facts.latency_s) * min(write.sends, 4)
+        delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
+        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
@@ -90,7 +92,8 @@ class Posting:
         return known.advanced_at if any(write.sends for write in facts.writes) else math.inf
 
     def _patience_s(self, facts: Facts) -> float:
-        return timing.patience_s(facts.known.combining, self.rank, facts.distance_s, facts.latency_s)
+        known = facts.known
+        return timing.patience_s(known.combining, self.rank, facts.distance_s, facts.latency_s, known.waits_for_spares)
 
 
 def _first_in_line(facts: Facts) -> list[Errand]:

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
-from bucketlog.writer.timing import KEEP_ALIVE_S, MOST_EXTRA_MS, ROUND_S, is_calm
+from bucketlog.writer.timing import KEEP_ALIVE_S, MOST_EXTRA_MS, ROUND_S, is_calm, spare_s
 from bucketlog.writer.vocabulary import Facts, Heard, Swap, Wait
 
 _LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapping
@@ -46,12 +46,12 @@ class Term:
             return Wait(min(alive_at if is_awaited else retire_at, look_at))
         self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
         distance_ms = min(round(1000 * facts.distance_s), old.distance_ms + is_calm(crowd))  # a crowd slows anybody
-        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now))
+        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now, facts.known.waits_for_spares))
         return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))
 
-    def _extra(self, now: float) -> int:
+    def _extra(self, now: float, waits: bool) -> int:
         """An overloaded combiner asks for patience, since a successor would be no quicker."""
-        slow_ms = 1000 * (max(now - self._awaited_since, self._round_s) - KEEP_ALIVE_S - ROUND_S)
+        slow_ms = 1000 * (max(now - self._awaited_since, self._round_s) - KEEP_ALIVE_S - ROUND_S - spare_s(waits))
         self._extra_ms = min(MOST_EXTRA_MS, int(max(_EXTRA_KEPT * self._extra_ms, 2 * slow_ms)))
         return self._extra_ms
 

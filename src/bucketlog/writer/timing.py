@@ -28,6 +28,11 @@ _CHALLENGERS_PER_S: Final = 200
 _MOST_GUESSED_MS: Final = 800  # of extra time from takeovers alone, since those deposed may have been dead, not slow
 
 
+def spare_s(waits_for_spares: bool) -> float:
+    """What a second PUT adds to each round."""
+    return ROUND_S * waits_for_spares
+
+
 def is_calm(crowd: int) -> bool:
     """Whether writers ring the bell. If not, the combiner lists the inbox without a pause."""
     return crowd < _RINGING_CROWD
@@ -53,9 +58,10 @@ def most_posted(crowd: int) -> int:
     return max(_LEAST_POSTED, _BACKLOG // max(4, crowd))
 
 
-def first_look_s(info: CombinerInfo) -> float:
+def first_look_s(info: CombinerInfo, waits: bool) -> float:
     """After a post leaves. A look crosses the same link, so this does not depend on the writer's distance."""
     heard_s = ROUND_S / 4 if info.crowd and is_calm(info.crowd) else 1.5 * ROUND_S  # a new combiner has counted nobody
+    heard_s += spare_s(waits) / 2  # the round under way ends later
     return heard_s + ROUND_S + 2 * max(0, info.distance_ms / 1000 - 0.01) + info.crowd / _LOOKS_PER_S / 2
 
 
@@ -74,14 +80,15 @@ def turnaround_s(crowd: int) -> float:
     return post_gap_s(crowd) + crowd / _LOOKS_PER_S
 
 
-def resend_s(info: CombinerInfo, distance_s: float, latency_s: float) -> float:
+def resend_s(info: CombinerInfo, distance_s: float, latency_s: float, waits: bool) -> float:
     """This long after a post was stored, with no verdict, the combiner has probably missed it."""
     if is_calm(info.crowd):
-        return 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + max(distance_s / 2, latency_s - distance_s)
+        rounds_s = 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + 2 * spare_s(waits)
+        return rounds_s + max(distance_s / 2, latency_s - distance_s)
     return LOOKBACK_S + max(0.5, 8 * latency_s) + 2 * turnaround_s(info.crowd)
 
 
-def patience_s(info: CombinerInfo, rank: float, distance_s: float, latency_s: float) -> float:
+def patience_s(info: CombinerInfo, rank: float, distance_s: float, latency_s: float, waits: bool = False) -> float:
     """How long `head` may stand still before a waiting writer takes over. `rank` is its place in line, from 0 to 1.
 
     The number of challengers starts near one and doubles with each round's time, up to a bound. Near ones go first.
@@ -91,7 +98,7 @@ def patience_s(info: CombinerInfo, rank: float, distance_s: float, latency_s: fl
     if not (info.combiner or info.guest):
         return stagger_s
     swap_s = max(2 * ROUND_S + 3 * info.distance_ms / 1000, 3 * (latency_s - distance_s))  # it may be as slow as we are
-    return KEEP_ALIVE_S + swap_s + info.extra_ms / 1000 + stagger_s
+    return KEEP_ALIVE_S + swap_s * (1 + waits) + info.extra_ms / 1000 + stagger_s
 
 
 def successors_extra_ms(old: CombinerInfo) -> int:

@@ -89,6 +89,7 @@ class VirtualBucket:
         self.page_keys = 1000
         self.denies_missing = False  # as S3 does under a narrow policy
         self.is_like_minio = False  # it ignores `If-Match` for a missing key, and is not trusted as S3 is
+        self.is_behind_proxy = False  # which hides its name, so a new store there waits for its spares
         self.has_md5_etags = True  # under KMS they are not
         self.has_checksums = True  # besides the ETags, as S3 has
         self.is_versioned = False
@@ -208,7 +209,7 @@ class BucketClient:
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
-        self.server = "MinIO" if bucket.is_like_minio else "AmazonS3"
+        self.server = "envoy" if bucket.is_behind_proxy else "MinIO" if bucket.is_like_minio else "AmazonS3"
         self.traffic = Traffic()
         self._bucket = bucket
         self._clock_offset_s: float | None = None

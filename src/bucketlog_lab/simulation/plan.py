@@ -113,6 +113,8 @@ class Plan:
     backlog: int  # of proposals, beyond which writes wait in line at their writers
     distances_s: list[float]  # of the machines in turn: added to each round trip
     relocates: bool = False  # the store is backed up and moved
+    waits_for_spares: bool = False
+    is_versioned: bool = False
     errands: int = 8  # of the operator who does that, roughly
     timeouts_s: Sequence[float] = (2.0, 5.0, 10.0, 30.0)  # each process draws one
     stalenesses_s: Sequence[float | None] = (0, 0, 2.0, 5.0, None)

@@ -56,6 +56,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **
     plan = Plan.of(seed, ACTIVITIES, FAULTS, only).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
+    bucket.is_behind_proxy, bucket.is_versioned = plan.waits_for_spares, plan.is_versioned
     with (
         _without_cycle_collection(),
         World(seed, plan.tuning, bucket) as world,

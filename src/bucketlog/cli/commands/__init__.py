@@ -74,6 +74,9 @@ GROUPS = {
         Command("snapshot", "upkeep.snapshot", "Publish a snapshot now"),
         Command("gc", "upkeep.collect", "Delete the objects that the kept history does not need"),
         Command("budget", "upkeep.budget", "Set how many polls a second the store's machines may send together"),
+        Command(
+            "wait-for-spares", "upkeep.wait_for_spares", "Set whether a write waits for a second copy in the bucket"
+        ),
         Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),
         Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
         Command("backup", "copies.backup", "Copy the store, with its history and jobs, to a place that takes no write"),

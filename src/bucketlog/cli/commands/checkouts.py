@@ -123,6 +123,7 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",
         )
+        yield "wait for spares", "on" if bucket.waits_for_spares else "off"
     yield from age_rows(status)
     yield "disk", text.size(status.disk_bytes)
     for path in status.kept_copies:

@@ -1,0 +1,15 @@
+"""`wait-for-spares` changes when a write is saved, and `status` shows it."""
+
+
+def test_the_setting_shows_in_log_and_status(cli):
+    assert "wait for spares off" in " ".join(cli("status").out.split())
+    cli("wait-for-spares", "on")
+    assert cli.json("status")["bucket"]["waits_for_spares"]
+    assert "Start waiting for spares" in cli("log", "--system").out
+    cli("wait-for-spares", "off")
+    assert not cli.json("status")["bucket"]["waits_for_spares"]
+
+
+def test_a_bad_setting_changes_nothing(cli):
+    assert "`on` or `off`" in cli("wait-for-spares", "yes", code=2).err
+    assert cli.json("status")["commit"] == 0

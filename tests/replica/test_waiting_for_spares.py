@@ -1,0 +1,153 @@
+"""Whether a write waits for its spare is one setting of its store, which every round carries."""
+
+import asyncio
+import itertools
+from contextlib import suppress
+from random import Random
+
+import pytest
+from copies.places import FAR, NEW, recover_to, start_at
+from msgspec.structs import astuple
+from upkeep_helpers import fill, head_of, joined_records, lose_spares, recover
+
+from bucketlog import Error, InvalidInput, JoinRefused, OutcomeUnknown
+from bucketlog.protocol.encoding import pack, unpack
+from bucketlog.protocol.index import Index
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import VirtualBucket
+from bucketlog_lab.simulation.scenario import simulate
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+async def waits(node):
+    return (await node.db.status()).bucket.waits_for_spares
+
+
+async def is_held_up_by_its_spare(world, node):
+    fault = world.bucket.inject("internal", "PUT", "lineages/")
+    [ending] = await asyncio.gather(node.spawn(node.db.put("k", 1)), return_exceptions=True)
+    world.bucket.heal(fault)
+    return isinstance(ending, OutcomeUnknown)
+
+
+@pytest.mark.parametrize("is_behind_proxy", [False, True])
+@virtual
+async def test_a_client_follows_what_init_chose_whatever_its_server_is_called(world, is_behind_proxy):
+    world.bucket.is_behind_proxy = is_behind_proxy
+    await world.start("founder")
+    world.bucket.is_behind_proxy = not is_behind_proxy
+    other = await world.start("other", timeout=5)
+    assert await waits(other) == await is_held_up_by_its_spare(world, other) == is_behind_proxy
+
+
+@virtual
+async def test_an_index_that_states_nothing_waits(world):
+    await world.start("a")
+    index = head_of(world).index
+    assert not index.waits_for_spares
+    assert unpack(pack(astuple(index)[:9]), Index).waits_for_spares
+
+
+@virtual
+async def test_a_change_binds_a_process_that_has_not_heard_of_it(world):
+    operator, asleep = await world.start("operator"), await world.start("asleep", follow=False, timeout=5)
+    await asleep.db.put("k", 0)
+    for setting in True, False:
+        await operator.db.set_wait_for_spares(setting)
+        assert await is_held_up_by_its_spare(world, asleep) == setting
+
+
+@virtual
+async def test_a_write_outlives_head_and_its_writer_though_earlier_rounds_had_no_spare(world):
+    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+    await a.run(fill(a.db, 5))
+    await lose_spares(world)
+    await a.run(a.db.set_wait_for_spares(True))
+    await a.run(a.db.put("last", 1))
+    a.crash()
+    world.bucket.delete("head")
+    await recover(b)
+    assert len(await joined_records(world)) == 6
+    assert head_of(world).index.waits_for_spares
+
+
+@pytest.mark.parametrize("seed", range(5))
+@virtual
+async def test_no_saved_write_is_lost_with_head_after_changes_among_busy_writers(seed):
+    async def write(node):
+        for n in itertools.count():
+            with suppress(Error):
+                await node.db.put(key := f"{node.name}/{n}", n)
+                saved.append(key)
+
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        operator, saved, rng = await world.start("operator", follow=False), [], Random(seed)
+        spare, *nodes = [await world.start(name, follow=name != "a") for name in "abcde"]
+        world.bucket.inject("internal", "PUT", "lineages/", probability=0.3)
+        for node in nodes:
+            node.spawn(write(node))
+        for setting in True, False, True:
+            await operator.db.set_wait_for_spares(setting)
+            await asyncio.sleep(rng.uniform(0, 2))
+        for node in operator, *nodes:
+            node.crash()
+        await asyncio.sleep(1)
+        world.bucket.delete("head")
+        await recover(spare)
+        assert saved and set(await joined_records(world)) >= set(saved)
+
+
+@virtual
+async def test_the_wait_stays_where_a_deleted_head_can_be_swapped(world):
+    world.bucket.is_like_minio = True
+    a = await world.start("a")
+    with pytest.raises(JoinRefused, match="has been deleted"):
+        await a.db.set_wait_for_spares(False)
+    assert await waits(a)
+    assert set(world.bucket.keys("probe/")) <= {"probe/join"}
+
+
+@virtual
+async def test_only_true_or_false_will_do(world):
+    with pytest.raises(InvalidInput):
+        await (await world.start("a")).db.set_wait_for_spares("off")
+
+
+@pytest.mark.parametrize("errand", ["move", "recover"])
+@pytest.mark.parametrize(
+    ("waited", "endpoint", "is_like_minio", "expected"),
+    [(False, None, False, False), (True, None, False, True), (True, FAR, False, False), (False, FAR, True, True)],
+)
+@virtual
+async def test_another_server_gives_its_own_default(world, errand, waited, endpoint, is_like_minio, expected):
+    world.bucket.place(NEW, endpoint).is_like_minio = is_like_minio
+    a = await world.start("a", follow=False)
+    await a.db.set_wait_for_spares(waited)
+    if errand == "move":
+        await a.db.move(NEW, endpoint=endpoint)
+    else:
+        world.bucket.delete("head")
+        await recover_to(a, NEW, endpoint=endpoint)
+    assert await waits(await start_at(world, "b", NEW, endpoint)) == expected
+
+
+@virtual
+async def test_a_crowd_still_shares_rounds_when_every_spare_is_late():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        world.bucket.is_behind_proxy = True
+        nodes = [await world.start(f"m{n}", timeout=120) for n in range(20)]
+        world.bucket.inject("latency", seconds=3)
+        await asyncio.gather(*(node.spawn(fill(node.db, 3, prefix=node.name)) for node in nodes))
+        assert head_of(world).position.round < 30
+
+
+@pytest.mark.parametrize("seed", [2, 4, 5])
+def test_a_simulated_store_that_waits_keeps_its_promises_through_a_disaster(seed):
+    result = simulate(seed, waits_for_spares=True, is_versioned=True, loses_bucket=True, relocates=False)
+    assert result.violations == []
