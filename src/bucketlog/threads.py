@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from contextvars import ContextVar, copy_context
 from functools import partial
+from types import BuiltinFunctionType
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -26,6 +27,11 @@ class MayStall(partial[T]):
 
 class NoThread(RuntimeError):
     """The system has none to give just now, so none of the work has run."""
+
+
+def has_real_threads() -> bool:
+    """gevent puts in greenlets, which share one thread: they can run only one event loop, and must never block."""
+    return isinstance(threading.get_ident, BuiltinFunctionType)
 
 
 def start_daemon(name: str, work: Callable[[], object]) -> None:

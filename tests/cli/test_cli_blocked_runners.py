@@ -189,9 +189,9 @@ def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate, prelude):
     assert teammate.jobs.wait("one", 25).state == "running"  # a takeover would have come by then
     unblock(cli)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
-    assert (starts(cli), teammate.get("total").value, len(renewers(cli))) == (["blocking"], 1, 2)  # one for each
+    assert (starts(cli), teammate.get("total").value, len(renewers(cli))) == (["blocking"], 1, 1)
     runner.kill()
-    until(lambda: len(renewers(cli)) == 1)
+    until(lambda: not renewers(cli))
 
 
 def test_a_runner_has_a_renewer_where_proc_shows_another_namespaces_ids(cli, teammate):

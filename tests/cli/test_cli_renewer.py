@@ -40,8 +40,9 @@ def task(job):
     return {"add": {"total": 1}}
 
 with bucketlog.open() as db:
+    max_jobs = None
     exec(os.environ.get("ONCE_OPEN", ""))
-    db.work({"task": task}, ttl=float(sys.argv[1]))
+    db.work({"task": task}, ttl=float(sys.argv[1]), max_jobs=max_jobs)
 """
 
 
@@ -206,12 +207,12 @@ def test_a_renewer_follows_a_move_while_the_gil_is_kept(cli, teammate, store, ur
 
 
 def test_a_renewer_ends_with_its_runners_database(cli, teammate):
-    program = "import bucketlog\nwith bucketlog.open() as db: db.work({'task': print}, max_jobs=1)\ninput()"
-    cli.start(command=[sys.executable, "-c", program], stdin=-1)
+    lingering = "max_jobs = 1; import atexit, time; atexit.register(time.sleep, 600)"
+    runner = start(cli, teammate, once_open=lingering, frees=True)
     renewer_of(cli)
-    teammate.jobs.submit("task")
+    finish(cli, teammate)
     until(lambda: not renewers(cli))
-    assert cli.started[0].poll() is None
+    assert runner.poll() is None
 
 
 def test_a_command_that_is_frozen_while_the_gil_is_kept_goes_on_and_is_not_timed_out(cli, teammate, store, url):

@@ -14,7 +14,7 @@ with bucketlog.open() as db:
 """
 
 
-@open_bug("shift-02")
+@open_bug("shift-02", always_shows=False)
 def test_a_runner_under_gevent_runs_a_command(cli):
     pytest.importorskip("gevent")
     (cli.folder / "bucketlog.toml").write_text('[jobs.job]\ncommand = ["touch", "ran"]\n')

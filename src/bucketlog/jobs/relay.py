@@ -16,6 +16,7 @@ from bucketlog.jobs.model import WorkControl
 from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.standard_streams import is_open_stream
+from bucketlog.threads import has_real_threads
 
 _CHUNK_BYTES: Final = 1 << 16
 _AHEAD_BYTES: Final = 1 << 20  # jobs wait for a slow reader when they are this far ahead of it
@@ -95,7 +96,7 @@ class Echo:
         while data:
             with suppress(OSError):
                 if is_open_stream(2):
-                    write_all(2, data)
+                    _print(data)
             with self._changed:
                 self._written += len(self._unwritten.popleft())
                 self._moved_at = time.monotonic()
@@ -145,6 +146,7 @@ class Relay:
             self._loop.add_reader(self._reading, self._on_readable)
 
     def _read(self) -> bytes:
+        _wait_for(self._reading, select.POLLIN)
         return os.read(self._reading, _CHUNK_BYTES)
 
     def _carry(self, first: bytes) -> None:
@@ -157,3 +159,17 @@ class Relay:
     def _end(self, _: object = None) -> None:
         os.close(self._reading)
         self._ended.set_result(None)
+
+
+def _print(data: bytes) -> None:
+    step = len(data) if has_real_threads() else select.PIPE_BUF  # which a pipe that is ready takes without blocking
+    for start in range(0, len(data), step):
+        _wait_for(2, select.POLLOUT)
+        write_all(2, data[start : start + step])
+
+
+def _wait_for(descriptor: int, event: int) -> None:
+    """Under gevent a thread is a greenlet, and a call that blocks stops them all. This one lets the others run."""
+    ready = select.poll()
+    ready.register(descriptor, event)
+    ready.poll()

@@ -44,7 +44,7 @@ from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
-from bucketlog.supervisor.renewer.handle import start_renewer
+from bucketlog.supervisor.renewer.handle import use_renewer
 from bucketlog.tasks import call_on, start_lazily, stop
 from bucketlog.threads import waits_for_threads
 
@@ -95,7 +95,7 @@ async def work(
     reporter = Reporter(checkout, on_event, not async_in_threads)
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
-    renewer = start_renewer(checkout, lambda: not installation.load().has_changed())
+    renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
     executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
 

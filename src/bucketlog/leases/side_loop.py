@@ -1,10 +1,8 @@
 """A second event loop with its own connections, for requests that must not wait for the checkout's loop."""
 
 import asyncio
-import threading
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager, nullcontext, suppress
-from types import BuiltinFunctionType
 from typing import Any
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
@@ -17,17 +15,13 @@ from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
 from bucketlog.short_turns import short_turns
 from bucketlog.tasks import Signal, call_on, stop
+from bucketlog.threads import has_real_threads
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
 # Leases that were granted together fall due together, and must not use up the bucket's 3,500 writes a second.
 _RENEWALS_AT_ONCE = 200
 _DELETIONS_AT_ONCE = 64
-
-
-def _has_real_threads() -> bool:
-    """gevent puts in greenlets, which share one thread, and asyncio allows a thread one running loop."""
-    return isinstance(threading.get_ident, BuiltinFunctionType)
 
 
 class SideLoop:
@@ -43,7 +37,7 @@ class SideLoop:
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
-        if needs_thread and isinstance(client.bucket, S3Bucket) and _has_real_threads():
+        if needs_thread and isinstance(client.bucket, S3Bucket) and has_real_threads():
             self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             hold_during_forks(self._loop)
             client.env.start_thread("bucketlog leases", self._run)

@@ -67,9 +67,9 @@ class _Watchdog:
             if not self._running:
                 ours, theirs = _socket_pair()
                 argv = [sys.executable, "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(UPTIME_CLOCK)]
-                with theirs:
+                with theirs, theirs.dup() as stdin:  # gevent's `Popen` forks in Python, and so runs `disown`
                     null = subprocess.DEVNULL
-                    process = subprocess.Popen(argv, stdin=theirs.fileno(), stdout=null, stderr=null, process_group=0)
+                    process = subprocess.Popen(argv, stdin=stdin.fileno(), stdout=null, stderr=null, process_group=0)
                 self._running, self._identity, self._unreceived = (process, ours), identity, 0
             self._running[0].send_signal(signal.SIGCONT)
             return self._running[1]

@@ -36,10 +36,11 @@ _current: "Renewer | None" = None
 _lock = threading.RLock()
 
 
-def start_renewer(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer | None":
+def use_renewer(checkout: Checkout, may_start: Callable[[], bool] = lambda: True) -> "Renewer | None":
     """From now on it renews the leases of this process's jobs, and their locks, until their checkouts are closed.
 
-    `may_start` is false once a new process would run another release. None where there can be no renewer.
+    Its process starts with the first grant, and so delays no claim. `may_start` is false once that would run another
+    release. None where there can be no renewer.
     """
     global _current
     is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
@@ -48,7 +49,6 @@ def start_renewer(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer
             renewer = _current = _current or Renewer(may_start)
             Holdings.delegate = renewer.take
             renewer.place_of(checkout)
-            renewer.look()
             return renewer
     return None
 
@@ -79,7 +79,6 @@ class Renewer:
     def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
         with suppress(OSError):
             if lease.grant.may_be_regained and _is_real(checkout):
-                self.look()
                 return Delegation(self, self.place_of(checkout), lease)
         return None
 
@@ -118,7 +117,7 @@ class Renewer:
             self.file.pulse.write(Pulse(next(self._pulses), blamed))
 
     def look(self) -> None:
-        """Pass on new keys and moves, and replace a process that has died."""
+        """Pass on new keys and moves, and start a process if there is none."""
         with _lock, suppress(OSError, subprocess.SubprocessError):
             if not self._checkouts or (now := uptime_s()) < self._looked_at + _LOOK_S:
                 return
@@ -218,7 +217,6 @@ class Delegation:
 
     def is_renewing(self) -> bool:
         renewer, deadline = self._renewer, self._lease.deadline
-        renewer.look()
         self.refresh()
         self.post()
         if self._lease.env.age_s(deadline.renewed_at) > deadline.timing.renewal_s:
@@ -226,6 +224,7 @@ class Delegation:
         return self._place in renewer.reached
 
     def post(self) -> None:
+        self._renewer.look()
         with _lock, suppress(OSError):
             if self._slot is not None and (order := self._order()) != self._posted:
                 self._file.orders.write(order, self._slot)

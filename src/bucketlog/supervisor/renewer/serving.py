@@ -131,7 +131,8 @@ class Server:
             with suppress(OSError):  # the next step reads it all again
                 is_busy = bool(self._file.slots_used.read())
                 await self._step()
-            await (asyncio.sleep(TICK_S / 2) if is_busy else self._rung.wait(_IDLE_LOOK_S))
+            step_s = TICK_S if all(store.is_reached for store in self._stores.values()) else TICK_S / 4
+            await (asyncio.sleep(step_s) if is_busy else self._rung.wait(_IDLE_LOOK_S))
 
     def _hear(self, channel: socket.socket) -> None:
         try:

@@ -28,10 +28,11 @@ T = TypeVar("T")
 _PREFIX: Final = struct.Struct("<IQ")  # a record's length and checksum
 _FIRST_READ_BYTES: Final = 1024
 _READS: Final = 3
-# The very package that this process runs, wherever it was found.
+# The very package that this process runs, wherever it was found. msgspec is smaller without `typing_extensions`.
 _RUN_MAIN: Final = """
 import importlib, sys
 module, home, path, *arguments = sys.argv[1:]
+sys.modules.setdefault("typing_extensions", None)
 sys.path.insert(0, home)
 import bucketlog
 sys.path[:] = dict.fromkeys(sys.path[1:] + path.split(":"))
@@ -170,4 +171,13 @@ class SharedFile:
 def command_for(module: str, *arguments: object) -> list[str]:
     """To call that module's `main` in a new interpreter."""
     path = ":".join(folder for folder in sys.path if folder and isinstance(folder, str))
-    return [sys.executable, "-Pc", _RUN_MAIN, module, str(Path(__file__).parents[3]), path, *map(str, arguments)]
+    return [
+        sys.executable,
+        "-Xno_debug_ranges",
+        "-Pc",
+        _RUN_MAIN,
+        module,
+        str(Path(__file__).parents[3]),
+        path,
+        *map(str, arguments),
+    ]
