@@ -14,7 +14,8 @@ how long the bucket has called them expired, with no request accepted. `BucketCl
 timeout has passed. The poller gives it as its own lasting error, which already ended the runner and every wait for a round.
 Four loops that retry by themselves ask too. The error is `Unavailable`, and one accepted request takes it back.
 
-MinIO forgets temporary keys when they expire, so "no such key id" counts as expiry for keys with a session token.
+A server may forget temporary keys when they expire, so "no such key id" counts as expiry for keys with a session token. That
+is assumed: no real keys were left to expire.
 
 | Option | Why not |
 |---|---|

@@ -77,6 +77,21 @@ async def test_old_versions_that_are_kept_for_long_are_reported(store, url, fron
     assert words in found if words else found is None
 
 
+@pytest.mark.parametrize("is_hidden", [False, True])
+async def test_a_backup_is_refused_once_a_rule_threatens_its_place(store, url, front, tmp_path, monkeypatch, is_hidden):
+    await bucketlog.aio.init(url, tmp_path)
+    async with await bucketlog.aio.open(tmp_path) as db:
+        await db.backup(f"{url}-backup")
+    if is_hidden:
+        for name, value in front({"lifecycle=": refusal(403, "AccessDenied")}, x_amz_expiration=EXPIRATION).items():
+            monkeypatch.setenv(name, value)
+    else:
+        store.set_bucket_config("lifecycle", RULE.format("Enabled", "", EXPIRES))
+    async with await bucketlog.aio.open(tmp_path) as db:
+        with pytest.raises(bucketlog.JoinRefused, match="lifecycle rule"):
+            await db.backup(f"{url}-backup")
+
+
 VERSIONING = "<VersioningConfiguration><Status>{}</Status></VersioningConfiguration>"
 TIDY = OLD_VERSIONS.format(1) + MARKERS
 NO_LOCK = {"object-lock=": refusal(404, "ObjectLockConfigurationNotFoundError")}

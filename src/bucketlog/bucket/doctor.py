@@ -230,7 +230,7 @@ class _Examination:
             Action.READ,
             lambda s: send(timeout_s=s),
             self._deadline,
-            accept=lambda failure: failure.status in (200, 400, 404, *lifecycle.HIDDEN),
+            accept=lambda failure: failure.status in lifecycle.NOT_TOLD,
         )
         return Element(tag) if isinstance(found, Unknown) and found.code in _NO_SUCH_SETTING else found
 

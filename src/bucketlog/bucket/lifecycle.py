@@ -10,7 +10,8 @@ from bucketlog.protocol.names import HEAD, LINEAGES
 if TYPE_CHECKING:
     from xml.etree.ElementTree import Element
 
-HIDDEN: Final = 403, 405, 501  # readers are not meant to see a bucket's configuration, and some servers have none
+# Readers are not meant to see a bucket's settings, and some servers have none, or ignore the question.
+NOT_TOLD: Final = 200, 400, 403, 404, 405, 501
 EXEMPT_THE_STORE: Final = "Change the rule so that it spares the store's current objects, or use another bucket."
 
 _LASTING: Final = HEAD, TRAITS, LINEAGES  # the rest can be lost without losing a record

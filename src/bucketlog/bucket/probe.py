@@ -65,6 +65,25 @@ async def require_refusal_of_deleted(bucket: Bucket, env: Environment, timeout_s
         await probe.clean_up(_CLEANUP_TIMEOUT_S)
 
 
+async def require_lasting(client: BucketClient, deadline: Deadline, expiration: str) -> None:
+    """`expiration` is what a reply said of an object there. It is all there is to go by if the rules are hidden."""
+    if not isinstance(bucket := client.bucket, S3Bucket):
+        return
+
+    async def attempt(wait_s: float) -> str | Unknown:
+        rules = await bucket.configuration("lifecycle", "LifecycleConfiguration", timeout_s=wait_s)
+        if isinstance(rules, Unknown):
+            return "" if rules.status in lifecycle.NOT_TOLD else rules
+        return lifecycle.threat_in(rules, bucket.location.prefix)
+
+    threat = lifecycle.threat_of(expiration) or await client.ask(Action.READ, attempt, deadline)
+    if isinstance(threat, Unknown):
+        raise client.unavailable(f"read the lifecycle rules of {bucket.url}")
+    if threat:
+        problem = f"The objects of a store in {bucket.url} would be lost: {threat}"
+        raise JoinRefused(problem, advice=lifecycle.EXEMPT_THE_STORE)
+
+
 class _Probe:
     def __init__(self, bucket: Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
@@ -85,19 +104,8 @@ class _Probe:
         if failures := [end for end in ends if end is not None]:
             raise max(failures, key=lambda failure: isinstance(failure, JoinRefused))
         if keep and isinstance(self._bucket, S3Bucket):
-            await self._require_lasting(self._bucket)
+            await require_lasting(self._client, self._deadline, self.expiration)
             await self._settle(Action.PROBE, self._bucket.traits.publish)
-
-    async def _require_lasting(self, bucket: S3Bucket) -> None:
-        async def attempt(wait_s: float) -> str | Unknown:
-            rules = await bucket.configuration("lifecycle", "LifecycleConfiguration", timeout_s=wait_s)
-            if isinstance(rules, Unknown):  # some servers ignore the question
-                return "" if rules.status in (200, 400, 404, *lifecycle.HIDDEN) else rules
-            return lifecycle.threat_in(rules, bucket.location.prefix)
-
-        if threat := lifecycle.threat_of(self.expiration) or await self._settle(Action.READ, attempt):
-            problem = f"The objects of a store in {bucket.url} would be lost: {threat}"
-            raise JoinRefused(problem, advice=lifecycle.EXEMPT_THE_STORE)
 
     async def _test(self, key: str) -> None:
         first = await self._race(key, None)

@@ -141,7 +141,7 @@ def read_refusal(reply: Reply, text: str) -> Unknown:
 
 
 def means_expiry(refusal: Unknown, are_keys_temporary: bool) -> bool:
-    """A server may forget temporary keys once they have expired, as MinIO does."""
+    """A server may forget temporary keys once they have expired."""
     return refusal.code in _EXPIRED_CODES or (are_keys_temporary and refusal.code in _UNKNOWN_KEY_CODES)
 
 

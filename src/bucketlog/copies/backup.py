@@ -22,7 +22,7 @@ from bucketlog.bucket.client import (
     logger,
 )
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
-from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
@@ -224,7 +224,9 @@ class Copier:
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
-        elif not is_tested and isinstance(to.bucket, S3Bucket):  # the store may have gained its encryption since
+        elif not is_tested and isinstance(to.bucket, S3Bucket):  # a rule or an encryption may have come since
+            head = await to.until_answered(Action.READ, f"read {to.bucket.url}/head", partial(to.get, names.HEAD))
+            await require_lasting(to, Deadline(to.env, to.patience_s), head.expiration)
             publish = partial(to.bucket.traits.publish, REQUEST_TIMEOUT_S)
             await to.until_answered(Action.WRITE, f"upload {to.bucket.url}/{TRAITS}", publish)
         return found
