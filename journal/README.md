@@ -42,7 +42,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **Upkeep** | | |
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
-| [One live store](one-live-store.md) | Homes, backups and moves | |
+| [One live store](one-live-store.md) | Homes, backups and moves | A list of [endpoints](endpoints.md) has replaced the anchor's date. |
+| [Endpoints](endpoints.md) | How a clone is told from another name for the server | |
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
@@ -148,7 +149,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-57](bug-loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
 | [loss-58](bug-loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
 | [loss-59](bug-loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
-| [loss-60](bug-loss-60-cloned-server.md) | cloned server | partly fixed |
+| [loss-60](bug-loss-60-cloned-server.md) | cloned server | fixed |
 | [loss-61](bug-loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
 | [loss-62](bug-loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
 | [wrong-01](bug-wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
@@ -358,7 +359,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-29](bug-lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
 | [lead-41](bug-lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
 | [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
-| [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | partly fixed |
+| [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
 | [local-03](bug-local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
 | [local-04](bug-local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |

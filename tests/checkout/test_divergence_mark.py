@@ -59,20 +59,38 @@ async def test_a_command_at_a_server_with_another_store_leaves_offline_reads_wor
         assert await read_in_an_outage(world) == 1
 
 
-@pytest.mark.parametrize("is_a_copy", [True, False])
+@pytest.mark.parametrize("other_is", ["listed", "shown to be an alias", "a clone", "a copy"])
 @virtual
-async def test_an_older_state_at_another_endpoint_stops_offline_reads_unless_it_is_a_copy(is_a_copy):
+async def test_an_older_state_at_another_endpoint_stops_offline_reads_only_if_that_is_the_stores(other_is):
     with World() as world:
         a, other = await world.start("a", follow=False), world.bucket.place(world.bucket.url, "http://other")
-        other.objects = dict(world.bucket.objects)  # the store itself under another name, after a rollback
+        if is_the_stores := other_is in ("listed", "shown to be an alias"):
+            other.objects = world.bucket.objects
+            alias = await node_at(a.machine, other).open(follow=False)
+            await (a.db.endpoints(add=["http://other"]) if other_is == "listed" else alias.put("k", 0))
+        other.objects = dict(world.bucket.objects)  # if it is the store, it was rolled back
         await asyncio.sleep(2)
-        for key in world.bucket.objects if is_a_copy else ():
+        for key in world.bucket.objects if other_is == "a copy" else ():
             other.write(key, world.bucket.read(key))
         await a.db.put("k", 1)
         with pytest.raises(Diverged):
             await (await node_at(a.machine, other).open(follow=False)).sync()
-        with nullcontext() if is_a_copy else pytest.raises(Diverged):
+        with pytest.raises(Diverged) if is_the_stores else nullcontext():
             assert await read_in_an_outage(world) == 1
+
+
+@virtual
+async def test_a_checkout_that_knows_only_an_unlisted_endpoint_is_marked_by_a_rollback_there():
+    with World() as world:
+        writer, earlier = await world.start("writer", follow=False), world.bucket.read("head")
+        (other := world.bucket.place(world.bucket.url, "http://other")).objects = world.bucket.objects
+        await writer.db.put("k", 1)
+        await (a := node_at(world.machine("a"), other)).join()
+        world.bucket.write("head", earlier)
+        with pytest.raises(Diverged):
+            await (await a.open(follow=False)).sync()
+        with pytest.raises(Diverged):
+            await read_in_an_outage(world)
 
 
 @pytest.mark.parametrize("later_writes", [0, 1, 3])

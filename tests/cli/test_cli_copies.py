@@ -105,3 +105,13 @@ def test_a_profile_gives_the_other_servers_address_and_keys(cli, shared_minio, u
 )
 def test_bad_places_are_refused(cli, words):
     cli(*words, code=2)
+
+
+def test_a_second_name_for_the_server_takes_a_new_checkouts_writes_once_it_is_added(cli, shells, store, url):
+    name, other = store.endpoint.replace("127.0.0.1", "localhost"), shells("other")
+    there = {"AWS_ENDPOINT_URL": name, "AWS_ENDPOINT_URL_S3": name}
+    other("join", url, env=there)
+    assert f"bucketlog endpoints --add {name}" in other("put", "k", "1", env=there, code=12).err
+    assert cli("endpoints", "--add", name).out.split() == [store.endpoint, name]
+    other("put", "k", "1", env=there)
+    assert other.json("endpoints", "--remove", store.endpoint, env=there) == {"endpoint": name}

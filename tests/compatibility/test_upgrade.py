@@ -244,10 +244,10 @@ def with_home_named(stored, endpoint):
 async def test_it_names_the_home_by_the_address_that_reached_it():
     async with released() as (world, _):
         anchor = world.bucket.objects[names.ANCHOR]
-        world.bucket.objects[names.ANCHOR] = anchor._replace(modified=head_of(world).index.home.anchored_at)
+        world.bucket.objects[names.ANCHOR] = anchor._replace(modified=head_of(world).index.home.id)
         world.bucket.write("head", with_home_named(world.bucket.read("head"), "the server of profile default"))
         await (await world.start("checkout", follow=False)).db.upgrade(force=True)
-        assert head_of(world).index.home.endpoint == world.bucket.endpoint
+        assert head_of(world).index.home.endpoints == [world.bucket.endpoint]
 
 
 @virtual

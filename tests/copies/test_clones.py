@@ -1,14 +1,21 @@
-"""A clone of the server's disk has the anchor's date, as the same server has under another name."""
+"""A clone of the server's disk answers as the same server does under another name."""
+
+from collections import ChainMap
+from contextlib import nullcontext
 
 import pytest
 from lease_stage import take
+from msgspec import json
 from places import FAR, HOME, NEW, contents, recover_to, start_at
 from upkeep_helpers import head_of
 
 from bucketlog import NotLive
+from bucketlog.protocol.places import forward_in
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
+
+UNLISTED = "is not among the store's endpoints"
 
 
 async def with_second_endpoint(world, objects):
@@ -36,7 +43,7 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
             if joins_again:
                 await b.run(b.join())
             for refused in take(b), b.run(b.db.put("k", 1)):
-                with pytest.raises(NotLive, match="is a clone"):
+                with pytest.raises(NotLive, match=UNLISTED):
                     await refused
             await b.run(b.db.close())
         assert not lease.is_lost and contents(world.bucket.place(HOME, FAR)) == before
@@ -45,33 +52,61 @@ async def test_a_clone_of_the_server_grants_no_lease_that_is_held_at_the_origina
 
 
 @virtual
-async def test_a_known_clone_takes_writes_only_once_its_advice_is_followed():
+async def test_a_checkout_that_knows_only_a_clone_of_the_server_gets_no_lease_there():
+    with World() as world:
+        await take(await with_second_endpoint(world, dict))
+        b = await start_at(world, "new", HOME, FAR)
+        with pytest.raises(NotLive, match=UNLISTED):
+            await take(b)
+        assert (await b.run(b.db.status())).copy_of == HOME
+
+
+@virtual
+async def test_a_clone_takes_no_write_while_the_original_is_silent_or_the_checkouts_note_is_gone():
     with World() as world:
         await with_second_endpoint(world, dict)
+        cut_off_first_endpoint(world)
         for _ in range(2):
             b = await start_at(world, "b", HOME, FAR)
-            with pytest.raises(NotLive, match=r"remove .*/\.bucketlog/home"):
+            with pytest.raises(NotLive, match=UNLISTED):
                 await b.run(b.db.put("k", 1))
-            cut_off_first_endpoint(world)
-        (b.machine.path / ".bucketlog" / "home").unlink()
-        await b.run(b.db.put("k", 1))
+            (b.machine.path / ".bucketlog" / "home").unlink()
 
 
-@pytest.mark.parametrize("first", ["answers", "is gone", "misses the object once"])
+@virtual
+async def test_a_mirror_that_keeps_up_with_the_original_takes_no_write():
+    with World() as world:
+        await with_second_endpoint(world, lambda objects: ChainMap({}, objects))
+        b = await start_at(world, "b", HOME, FAR)
+        with pytest.raises(NotLive, match=UNLISTED):
+            await b.run(b.db.put("k", 1))
+
+
+@virtual
+async def test_an_earlier_releases_approval_of_a_clone_does_not_count():
+    with World() as world:
+        await with_second_endpoint(world, dict)
+        note = {"url": HOME, "endpoint": FAR, "is_home": True, "home": head_of(world).index.home}
+        (world.machine("b").path / ".bucketlog" / "home").write_bytes(json.encode(note))
+        b = await start_at(world, "b", HOME, FAR)
+        with pytest.raises(NotLive, match=UNLISTED):
+            await b.run(b.db.put("k", 1))
+
+
+@pytest.mark.parametrize("first", ["answers", "misses the object once"])
 @virtual
 async def test_another_name_for_the_server_takes_writes(first):
     with World() as world:
         a = await with_second_endpoint(world, lambda objects: objects)
         await a.run(a.db.close())
-        if first == "is gone":
-            cut_off_first_endpoint(world)
-        elif first != "answers":
-            world.bucket.inject("false_end", "LIST", "probe/", count=1)
+        if first != "answers":
+            world.bucket.inject("missing", "GET", "probe/", count=1)
         for limit_s in 4, 1:  # only the first process asks
             b, began_at = await start_at(world, "b", HOME, FAR), true_time()
             await b.run(b.db.put("k", 1))
-            assert true_time() - began_at < limit_s
+            assert true_time() - began_at < limit_s and (await b.run(b.db.status())).copy_of is None
             await b.run(b.db.close())
+            cut_off_first_endpoint(world)
 
 
 @pytest.mark.parametrize("is_like_minio", [False, True])
@@ -92,7 +127,7 @@ async def test_a_clone_is_not_moved():
     with World() as world:
         await with_second_endpoint(world, dict)
         b = await start_at(world, "b", HOME, FAR)
-        with pytest.raises(NotLive, match="is a clone"):
+        with pytest.raises(NotLive, match=UNLISTED):
             await b.run(b.db.move(NEW))
         assert not contents(world.bucket.place(NEW, FAR))
 
@@ -114,20 +149,41 @@ async def test_a_clone_is_recovered_only_by_force(to, is_head_lost):
         if is_head_lost:
             clone.delete("head")
         before = contents(clone)
-        with pytest.raises(NotLive, match=r"is a clone.*--force"):
+        with pytest.raises(NotLive, match=r"(is not among|may still be live).*--force"):
             await recover_to(b, to)
         assert contents(clone) == before
         await recover_to(b, to or HOME, force=True)
         assert (await (await start_at(world, "c", to or HOME, FAR)).db.get("later")).exists
 
 
-@pytest.mark.parametrize("second", ["another name", "a clone of a server that is gone"])
+@pytest.mark.parametrize("is_listed", [False, True])
 @virtual
-async def test_a_store_is_recovered_at_an_endpoint_that_is_not_shown_to_be_a_clone(second):
+async def test_a_store_is_recovered_under_another_name_only_if_that_is_listed(is_listed):
     with World() as world:
-        b = await ahead_of_second_endpoint(world, (lambda objects: objects) if second == "another name" else dict)
-        world.bucket.place(HOME, FAR).delete("head")
-        if second != "another name":
-            cut_off_first_endpoint(world)
-        await recover_to(b, None)
-        await b.run(b.db.put("k", 1))
+        a = await with_second_endpoint(world, lambda objects: objects)
+        await a.run(a.db.endpoints(add=[FAR] * is_listed))
+        b = await start_at(world, "b", HOME, FAR, follow=False)
+        await b.run(b.db.sync())
+        world.bucket.delete("head")
+        with nullcontext() if is_listed else pytest.raises(NotLive, match=UNLISTED):
+            await recover_to(b, None)
+            await b.run(b.db.put("k", 1))
+            await a.run(a.db.put("k", 2))
+
+
+@virtual
+async def test_a_clone_that_was_made_during_a_move_does_not_finish_it():
+    with World() as world:
+        a = await with_second_endpoint(world, dict)
+        opening = world.bucket.place(NEW).inject(
+            "hang", "PUT", "head", when=lambda _: forward_in(world.bucket.read("head"))
+        )
+        a.spawn(a.db.move(NEW))
+        await opening.reached()
+        for url in HOME, NEW:
+            world.bucket.place(url, FAR).objects = dict(world.bucket.place(url).objects)
+        world.bucket.place(NEW).heal(opening)
+        b, before = await start_at(world, "b", HOME, FAR, follow=False), contents(world.bucket.place(NEW, FAR))
+        with pytest.raises(NotLive, match=UNLISTED):
+            await b.run(b.db.move(NEW))
+        assert contents(world.bucket.place(NEW, FAR)) == before

@@ -7,7 +7,6 @@ from places import FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
 from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, records, recover
 
 from bucketlog import Conflict, NotLive
-from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -83,13 +82,12 @@ async def test_another_name_for_the_same_server_is_no_copy_and_is_examined_once(
     with World() as world:
         a = await world.start("a")
         world.bucket.place(HOME, FAR).objects = world.bucket.objects
+        await (await world.start("b", follow=False)).db.close()
         for value in range(3):
             b = await start_at(world, "b", HOME, FAR, follow=False)
             await b.db.put("k", value)
         assert (await records(a.db))["k"][0] == 2
-        assert (
-            sum(world.bucket.count("LIST", names.ANCHOR, node.name) for node in b.machine.nodes) == 2
-        )  # which must agree
+        assert sum(world.bucket.count("DELETE", client=node.name) for node in b.machine.nodes) == 1  # the test's object
 
 
 @virtual
@@ -125,12 +123,14 @@ async def test_a_mirror_at_the_old_address_refuses_a_checkout_that_once_wrote_th
         assert contents(world.bucket) == before and not world.bucket.place(NEW).objects
 
 
+@pytest.mark.parametrize("is_listed", [False, True])
 @virtual
-async def test_a_checkout_with_another_name_for_the_server_writes_on_through_a_move():
+async def test_a_checkout_with_another_name_for_the_server_writes_on_through_a_move(is_listed):
     with World() as world:
         a = await world.start("a")
         for url in HOME, NEW:
             world.bucket.place(url, FAR).objects = world.bucket.place(url).objects
+        await (a.db.endpoints(add=[FAR]) if is_listed else world.start("b", follow=False))
         b = await start_at(world, "b", HOME, FAR, follow=False)
         await b.db.put("k", 1)
         await a.db.move(NEW)

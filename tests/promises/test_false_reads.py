@@ -10,7 +10,6 @@ from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, records, r
 from bucketlog import Corrupt, JoinRefused, Unavailable, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.names import ANCHOR, LINEAGES, TRAIL
-from bucketlog.replica.residence import anchored_at
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -148,12 +147,12 @@ async def test_gc_leaves_a_whole_trail_whatever_it_fails_to_read(kind, target, c
 
 
 @virtual
-async def test_an_anchor_that_one_listing_leaves_out_does_not_make_the_store_a_copy():
+async def test_an_anchor_that_one_listing_leaves_out_is_still_found():
     with World() as world:
         client = checkout_of((await world.start("a", follow=False)).db).client
-        date = await anchored_at(client)
+        entry = await client.listed(ANCHOR)
         world.bucket.inject("false_end", "LIST", ANCHOR, count=3)
-        assert await anchored_at(client) == date is not None
+        assert await client.listed(ANCHOR) == entry is not None
 
 
 @virtual

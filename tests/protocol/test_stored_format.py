@@ -105,7 +105,7 @@ IN_MESSAGEPACK = {
         attached_bytes=5,
         collected=AT,
     ),
-    "home 2": index.Index([], [], [], 1, 2, home=places.Home(url="u", endpoint="e", anchored_at=3.5, is_backup=True)),
+    "home 2": index.Index([], [], [], 1, 2, home=places.Home(url="u", joined_endpoints="e", id=3.5, is_backup=True)),
     "note": NOTE,
     "manifest": manifest.Manifest(position=AT, parts=[PART]),
     "post 2": proposals.Post(writer=b"w", expires=1.5, entries=[PROPOSAL, TURN], key="k"),

@@ -205,6 +205,7 @@ class Database(Writes):
     rewind = _blocking(AsyncDatabase.rewind)
     backup = _blocking(AsyncDatabase.backup)
     move = _blocking(AsyncDatabase.move)
+    endpoints = _blocking(AsyncDatabase.endpoints)
     upgrade = _blocking(AsyncDatabase.upgrade)
     keep_up = _blocking(AsyncDatabase.keep_up)
 

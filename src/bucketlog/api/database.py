@@ -36,7 +36,7 @@ from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, Asy
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes, original_of
+from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import ambient_fences, inside, new_block, own_fences, unfenced
@@ -53,6 +53,7 @@ from bucketlog.protocol.documents import (
 )
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
@@ -181,8 +182,7 @@ class AsyncDatabase(AsyncWrites):
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
-                if home := await original_of(checkout.client, head.index.home):
-                    copy_of = home.url
+                copy_of = await _copy_of(checkout, head.index.home)
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
@@ -639,6 +639,15 @@ class AsyncDatabase(AsyncWrites):
         async with client_at(self._checkout, url, endpoint, profile) as to:
             return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
 
+    async def endpoints(self, *, add: Sequence[str] = (), remove: Sequence[str] = (), force: bool = False) -> list[str]:
+        """The endpoints at which the store takes writes, after one commit of any changes. "AWS" is Amazon S3.
+
+        Each that is added must be shown to be the same server, unless it cannot be tested and `force` is given.
+        """
+        from bucketlog.copies.endpoints import change_endpoints
+
+        return await change_endpoints(self._checkout, add, remove, force, ambient_fences(self._checkout))
+
     async def upgrade(
         self,
         *,
@@ -656,7 +665,7 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.maintenance.upgrade import Upgrader
 
         upgrader, limit_s, tell = Upgrader(self._checkout), wait_s(wait), on_wait or len
-        at = (head := await upgrader.look()).position
+        at = (head := await upgrader.look(force)).position
         if not dry_run:
             at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
         holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
@@ -678,6 +687,13 @@ class AsyncDatabase(AsyncWrites):
 def checkout_of(database: AsyncDatabase) -> Checkout:
     """For the command and the lab. It is no method, so that it stays out of the users' API."""
     return database._checkout
+
+
+async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:
+    with suppress(Unavailable):
+        if await checkout.residence.is_home(home):
+            return None
+    return home.url if home else None
 
 
 def client_at(checkout: Checkout, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:

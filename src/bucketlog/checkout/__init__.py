@@ -1,11 +1,13 @@
 """The one door to the log for the layers above, with the names from below it that they need."""
 
+from bucketlog.bucket.moves import find_moved as find_moved
 from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S as DEFAULT_TIMEOUT_S
 from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
 from bucketlog.local.copy import LocalView as LocalView
 from bucketlog.local.folder import kept_copies as kept_copies
+from bucketlog.replica.aliases import is_alias as is_alias
 from bucketlog.replica.budget import Polling as Polling
 from bucketlog.replica.budget import share_of_polls as share_of_polls
 from bucketlog.replica.bulletin import Interest as Interest
@@ -18,16 +20,10 @@ from bucketlog.replica.departures import note_departure as note_departure
 from bucketlog.replica.departures import places_before as places_before
 from bucketlog.replica.late_uploads import spare_unsealed as spare_unsealed
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
-from bucketlog.replica.residence import anchored_at as anchored_at
-from bucketlog.replica.residence import cloned_from as cloned_from
 from bucketlog.replica.residence import describe_copy as describe_copy
-from bucketlog.replica.residence import find_moved as find_moved
 from bucketlog.replica.residence import has_remains as has_remains
 from bucketlog.replica.residence import new_home as new_home
 from bucketlog.replica.residence import not_home as not_home
-from bucketlog.replica.residence import note_whereabouts as note_whereabouts
-from bucketlog.replica.residence import original_of as original_of
-from bucketlog.replica.residence import recall_whereabouts as recall_whereabouts
 from bucketlog.replica.residence import require_format as require_format
 from bucketlog.replica.restore import read_manifest as read_manifest
 from bucketlog.replica.restore import read_part as read_part
@@ -39,6 +35,11 @@ from bucketlog.replica.trail import Stretch as Stretch
 from bucketlog.replica.trail import extend_trail as extend_trail
 from bucketlog.replica.trail import read_collected_rounds as read_collected_rounds
 from bucketlog.replica.trail import read_stretches as read_stretches
+from bucketlog.replica.whereabouts import is_at as is_at
+from bucketlog.replica.whereabouts import listed_name as listed_name
+from bucketlog.replica.whereabouts import note_whereabouts as note_whereabouts
+from bucketlog.replica.whereabouts import original_of as original_of
+from bucketlog.replica.whereabouts import recall_whereabouts as recall_whereabouts
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken

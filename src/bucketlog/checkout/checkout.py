@@ -25,9 +25,9 @@ from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.write_state import WriteState, in_doubt
+from bucketlog.replica.aliases import ProbeDenied
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
-from bucketlog.replica.clones import CloneUntested
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.residence import require_format
@@ -120,7 +120,7 @@ class Checkout:
         self.check, self.compact, self.purge = local.check, local.compact, local.purge
         self.disk_bytes, self.view_at = local.disk_bytes, partial(view_at, client, local)
         # Writing.
-        self.require_write_access = self._access.require
+        self.require_write_access, self.residence = self._access.require, replica.residence
         # For a recovery, which has no `head` to follow.
         self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
         self.relocate, self.clone_copy = replica.relocate, local.clone
@@ -363,7 +363,7 @@ class Checkout:
 
     async def require_home(self) -> None:
         """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
-        await self._replica.residence.require(self.head)
+        await self.residence.require(self.head)
         seen: HeadHeader | CopyStatus | None = None
         with self.noting_damage():
             seen = self._replica.known.header or self.status()
@@ -456,7 +456,7 @@ class Checkout:
         try:
             await self.require_home()  # a copy cannot tell
         except Unavailable as error:
-            if not isinstance(error.__cause__, CloneUntested):
+            if not isinstance(error.__cause__, ProbeDenied):
                 raise OutcomeUnknown(str(self.client.unavailable("read the log")), id.hex()) from error
         if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
             with suppress(Unavailable):

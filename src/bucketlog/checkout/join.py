@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.moves import find_moved
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
@@ -26,7 +27,8 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
 from bucketlog.protocol.places import FORWARD_BYTES, Closed
 from bucketlog.protocol.position import Position, genesis
-from bucketlog.replica.residence import find_moved, has_remains, new_home, note_whereabouts
+from bucketlog.replica.residence import has_remains, new_home
+from bucketlog.replica.whereabouts import note_whereabouts
 from bucketlog.tasks import Progress
 
 
@@ -119,7 +121,7 @@ async def _join(
             write_membership(folder, joined, env.random.randbytes(4).hex())
         if isinstance(client.bucket, S3Bucket):
             client.bucket.traits.note_in(folder)
-        await note_whereabouts(client, folder, (checkout.health.head or await checkout.head()).index.home)
+        note_whereabouts(client, folder, (checkout.health.head or await checkout.head()).index.home)
         return position
     finally:
         await checkout.close()

@@ -25,7 +25,7 @@ from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
-from bucketlog.checkout import Checkout, anchored_at, has_remains, original_of, require_format
+from bucketlog.checkout import Checkout, has_remains, original_of, require_format
 from bucketlog.copies.unlisted import require_listed, shared_outputs
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.jobs.output import of_pruned_jobs
@@ -257,16 +257,13 @@ class Copier:
 
     async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
         to = self._to
-        # The anchor also gives away the store itself, reached by another name for its bucket.
-        if not found.is_backup and (
-            (home := await original_of(to, found.home)) is None or await anchored_at(to) == home.anchored_at
-        ):
+        if not (found.is_backup or await self._is_copy(found.home)):
             raise occupied(to.bucket, "a store that takes writes")
 
         async def is_prefix(ours: Head) -> bool:
             _require_history_kept(to, theirs, ours)
             if _was_recovered(ours, theirs.position.round):
-                await self._require_same_home(theirs)
+                self._require_same_home(theirs)
             with suppress(Diverged):
                 divergence.require_not_ahead(theirs.position, ours.position)
                 return await self._checkout.is_proven_prefix(theirs.position, ours)
@@ -275,9 +272,19 @@ class Copier:
         if not await self._on_newest(is_prefix):
             raise occupied(to.bucket, f"commits up to {theirs.position.commit} that may not be in this store's log")
 
-    async def _require_same_home(self, theirs: Head) -> None:
+    async def _is_copy(self, theirs: Home | None) -> bool:
+        """Under another name for its bucket or server, the store itself differs from a copy only by the original."""
+        to, folder = self._to, self._checkout.folder
+        if not original_of(to.bucket, theirs, folder):
+            return False
+        if original_of(self._source.bucket, (await self._checkout.head()).index.home, folder):
+            return False
+        return await to.listed(names.ANCHOR) != await self._source.listed(names.ANCHOR)
+
+    def _require_same_home(self, theirs: Head) -> None:
         """A store that was recovered elsewhere may be a rehearsal, while the copy's own store is still live."""
-        if (home := theirs.index.home) and await original_of(self._source, replace(home, is_backup=False)):
+        home = theirs.index.home
+        if home and original_of(self._source.bucket, replace(home, is_backup=False), self._checkout.folder):
             raise occupied(self._to.bucket, f"a copy of the store at {home.url}, from before this one was recovered")
 
     async def _on_newest(self, work: Callable[[Head], Awaitable[T]]) -> T:

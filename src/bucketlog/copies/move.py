@@ -71,13 +71,11 @@ async def move(
     """Raises `Unfinished` if the old place may be closed, and the new one not yet open."""
     if (url := await _closed_last(checkout.client)) is None:
         head = await checkout.head()  # it follows any earlier move
-        if home := await original_of(checkout.client, head.index.home):
-            raise not_home(checkout.bucket, home)
+        await checkout.residence.examine(head.index)
         require_format(checkout.bucket, head)
         at = head.position
         if is_same_address(checkout.bucket, to.bucket):
             return Move(to.bucket.url, at.commit, at.lineage.hex(), 0, 0)
-        await checkout.require_home()  # which also tests for a clone
     async with aclosing(checkout.client.at(url or checkout.bucket.url)) as old:
         return await _Mover(checkout, old, to, message, progress).run(fences)
 
@@ -166,6 +164,8 @@ class _Mover:
         self._copier = Copier(checkout, old, to, progress)
         self._may_be_closed = False
         self._last_view: LocalView | None = None  # if it was this run that closed the old place
+        self._etags: dict[tuple[BucketClient, str], str] = {}  # of the heartbeats at both places
+        self._are_etags_early = False  # they were listed just before this run closed the old place
         self._revoked: set[str] = set()  # the tokens of open grants whose holders have stopped
 
     async def run(self, fences: Sequence[Fence]) -> Move:
@@ -207,20 +207,29 @@ class _Mover:
         """Gives a position at which the store has been live at the new place. Its chain may be the round's before."""
         to, home = self._to, None
         try:
-            if not (handover := await self._handover()):
-                await self._copier.prune(first := await self._copier.back_up(reopens=True))
-                self._copier.require_no_unfinished_recovery(first, Conflict)
-                await delete_left_behind(self._checkout, to, first)
-                posts = [entry.key for entry in await to.listing(names.INBOX) if names.round_of(entry.key)]
-                await to.delete(posts)  # that another tool copied
+            if not (handover := await self._handover() or await self._back_up()):
                 home, handover = await new_home(to), await self._close(fences)
         except _Finished as finished:
             return finished.at
         last = HeadBytes(handover.head).whole()
         with suppress(_Open):
-            await self._open(last, handover, home or await self._resume(last))
+            await self._open(last, handover, self._with_endpoints(home or await self._resume(last), last))
         await _drop_collected(to, last)
         return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
+
+    async def _back_up(self) -> Handover | None:
+        """None, unless another run of this move has closed the old place meanwhile."""
+        try:
+            await self._copier.prune(first := await self._copier.back_up(reopens=True))
+        except Missing:  # the checkout may have followed the store, to objects that the old place never had
+            if handover := await self._handover():
+                return handover
+            raise
+        self._copier.require_no_unfinished_recovery(first, Conflict)
+        await delete_left_behind(self._checkout, self._to, first)
+        posts = [entry.key for entry in await self._to.listing(names.INBOX) if names.round_of(entry.key)]
+        await self._to.delete(posts)  # that another tool copied
+        return None
 
     async def _handover(self) -> Handover | None:
         """None while the old place is open."""
@@ -236,6 +245,10 @@ class _Mover:
         handover, is_ours = handover_in(found.body), leads_to(self._old.bucket, found.forward, self._to.bucket)
         self._may_be_closed = is_ours and bool(handover.head)
         if self._may_be_closed:
+            named = HeadBytes(handover.head).whole().index.home
+            if home := original_of(self._old.bucket, named, self._checkout.folder):
+                self._may_be_closed = False  # it is a copy that was made during the move
+                raise not_home(self._old.bucket, home)
             return handover
         if is_ours and (there := await examine(self._to)).head and _has_opened(there, found.forward):
             raise _Finished(there.head.position)
@@ -247,13 +260,19 @@ class _Mover:
         await self._copier.survey()
         return await new_home(self._to)
 
+    def _with_endpoints(self, home: Home, last: Head) -> Home:
+        """On the same server, the store keeps its names for it."""
+        old = last.index.home
+        return home.listing(old.endpoints) if old and self._to.bucket.endpoint == self._old.bucket.endpoint else home
+
     async def _close(self, fences: Sequence[Fence]) -> Handover:
         checkout, old, retry = self._checkout, self._old, Retry(self._env)
         patience = partial(self._env.patience, checkout.timeout_s * _RACING_TIMEOUTS)
         left_s, lost_races = patience(), 0
         while left_s():
             if is_own_turn := lost_races >= _RACES_BEFORE_A_TURN:
-                lost_races, is_current = 0, await self._take_a_turn()
+                await run_all([turn := asyncio.create_task(self._take_a_turn()), self._list_heartbeats()])
+                lost_races, is_current = 0, turn.result()
             else:
                 is_current = await checkout.poll(whole=True)
             head, etag, view = checkout.health.head, checkout.health.etag, checkout.view()
@@ -281,7 +300,7 @@ class _Mover:
                 forward = forward_between(old.bucket, self._to.bucket, head.position.round)
                 self._may_be_closed = True  # even a swap that seems to fail may land
                 if await replace_head(old, etag, closed_head(checkout.store_id, forward, handover)):
-                    self._last_view = view
+                    self._last_view, self._are_etags_early = view, is_own_turn
                     return handover
                 lost_races += 1
             if closed := await self._handover():
@@ -335,7 +354,6 @@ class _Mover:
         """Copy the rest, and mark the heartbeats. However long it is paused, it replaces none after the opening."""
         round, store_id = last.position.round, self._checkout.store_id
         markers = {self._old: departure, self._to: arrival}
-        etags: dict[tuple[BucketClient, str], str] = {}
         found: list[Standing] = []
         index = last.index
 
@@ -348,22 +366,31 @@ class _Mover:
                 await self._to.create(key, data)
                 index = index.with_sealed(segment) or index
 
-        async def survey(client: BucketClient) -> None:
-            etags.update({(client, entry.key): entry.etag for entry in await client.listing(names.HEARTBEATS)})
-
         async def mark(heartbeat: tuple[BucketClient, str]) -> None:
             client, key = heartbeat
-            etag: str | None = etags.get(heartbeat, CREATE)
+            etag: str | None = self._etags.get(heartbeat, CREATE)
             while etag and (etag := await client.swap(key, markers[client](store_id, key, round), etag)):
                 await self._require_waiting(round)
 
-        async def mark_all() -> None:
-            await run_all(map(survey, markers if heartbeats else ()))
+        async def look() -> None:
             found.append(await self._require_waiting(round))
-            await in_lanes([(client, key) for key in heartbeats for client in markers], mark, _HEARTBEAT_LANES)
+
+        async def mark_all() -> None:
+            marks = partial(in_lanes, [(at, key) for key in heartbeats for at in markers], mark, _HEARTBEAT_LANES)
+            if self._are_etags_early or not heartbeats:
+                return await run_all([look(), marks()])
+            await self._list_heartbeats()
+            await look()  # so those versions are from before the opening
+            await marks()
 
         await run_all([self._copier.copy(last), self._copy_last_outputs(), seal(), mark_all()])
         return found[0], index
+
+    async def _list_heartbeats(self) -> None:
+        async def list_at(client: BucketClient) -> None:
+            self._etags.update({(client, entry.key): entry.etag for entry in await client.listing(names.HEARTBEATS)})
+
+        await run_all(map(list_at, (self._old, self._to)))
 
     async def _copy_last_outputs(self) -> None:
         """Listing all of them again would lengthen the pause with every job that the ledger keeps."""

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Deadline, Retry, garbled
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout, LocalView, new_home, not_home, original_of
-from bucketlog.errors import Corrupt, LeaseHeld, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, LeaseHeld, NotLive, Unavailable, Unfinished
 from bucketlog.history import setting
 from bucketlog.leases.expiry import Observations, survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
@@ -51,20 +51,32 @@ class Upgrader:
         self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
-    async def look(self) -> Head:
+    async def look(self, force: bool) -> Head:
         """It changes nothing in the bucket."""
         head = await self._checkout.head()
-        if home := await original_of(self._client, head.index.home):
-            raise not_home(self._client.bucket, home)
+        if home := original_of(self._client.bucket, head.index.home, self._checkout.folder):
+            await self._require_same_anchor(head, home, force)
         if head.format != FORMAT_VERSION:
             await self._survey()
         return head
+
+    async def _require_same_anchor(self, head: Head, home: Home, force: bool) -> None:
+        """Format 1 takes no change of endpoints. It knows its home by the anchor's date, which a clone has too."""
+        bucket = self._client.bucket
+        may_be_home = head.format != FORMAT_VERSION and home.is_live_at(bucket.url)
+        if not (may_be_home and (anchor := await self._client.listed(names.ANCHOR)) and anchor.modified == home.id):
+            raise not_home(bucket, home)
+        if not force:
+            raise NotLive(
+                f"The store was made on {home.shown_endpoints}, so this may be a clone, and nothing was upgraded",
+                advice="Upgrade it there. If this is another name for that server, force the upgrade.",
+            )
 
     async def run(self, head: Head, force: bool, wait_s: float, on_wait: Callable[[list[Grant]], object]) -> Position:
         try:
             if head.format != FORMAT_VERSION:
                 await self._checkout.require_write_access()
-                home = head.index.home or await new_home(self._client)
+                home = self._listing_own(head.index.home or await new_home(self._client))
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
                     await self._wait_for_holders(left_s(), on_wait)
@@ -152,7 +164,7 @@ class Upgrader:
                 self._is_guarded = True
                 continue
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
-            index = replace(head.index, home=self._home_for(head) or home)
+            index = replace(head.index, home=home)
             body = head.then_noting(id, note, index, client.fine_time(), self._env.tuning).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
             self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
@@ -167,11 +179,12 @@ class Upgrader:
             raise Unavailable("Older writers kept coming first: stop them, or upgrade from nearer the bucket.")
         raise client.unavailable(f"replace the head of {client.bucket.url}")
 
-    def _home_for(self, head: Head) -> Home | None:
-        """An older release may have named this place's server by a profile."""
-        home, bucket = head.index.home, self._client.bucket
-        is_nickname = home and home.url == bucket.url and home.endpoint.startswith("the server of profile ")
-        return replace(home, endpoint=bucket.endpoint) if home and is_nickname else home
+    def _listing_own(self, home: Home) -> Home:
+        """An older release may have named the server by a profile, which is no address."""
+        if not original_of(self._client.bucket, home, self._checkout.folder):
+            return home
+        others = [name for name in home.endpoints if not name.startswith("the server of profile ")]
+        return home.listing([*others, self._client.bucket.endpoint])
 
     def _new_id(self, at: Position) -> bytes:
         return new_id(at.round, self._env.tuning.window_rounds, self._env.random)

@@ -4,24 +4,71 @@ A store's bytes can be at several places, and at most one may take writes. So `h
 does not match. A backup's `head` and a closed place's begin with an envelope of their own kind.
 """
 
+import re
+from collections.abc import Sequence
 from typing import Final
 
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_of, pack, unpack, unwrap_first, wrap
 
 STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in for `head` after a double swap
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
+AMAZON: Final = "AWS"  # how the empty endpoint is shown and given
+
+_SEPARATOR: Final = ", "
+_REGION: Final = r"[a-z]{2}(-[a-z]+){1,2}-[0-9]+"
+# Not all of amazonaws.com, where anyone's machine or load balancer has a name.
+_AMAZON_S3: Final = (
+    rf"https?://(s3(-fips|-accelerate|-external-1)?(\.dualstack)?([.-]{_REGION})?"
+    rf"|bucket\.vpce-[0-9a-z-]+\.s3(-fips)?\.{_REGION}\.vpce)\.amazonaws\.com(\.cn)?"
+)
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
-    """Where the store takes writes."""
+    """Where the store takes writes. Older writers drop a field that they do not know, so it has only theirs."""
 
     url: str
-    endpoint: str  # the name by which the server was reached; empty for AWS
-    anchored_at: float  # when the anchor was written there, which a copy of that object does not share
+    joined_endpoints: str = field(name="endpoint")  # the names of its server; an empty one is Amazon S3
+    id: float = field(name="anchored_at")  # it stays when the endpoints are changed
     is_backup: bool = False  # this `head` is a backup's, wherever it is found
+
+    @property
+    def endpoints(self) -> list[str]:
+        return self.joined_endpoints.split(_SEPARATOR)
+
+    @property
+    def shown_endpoints(self) -> str:
+        return _SEPARATOR.join(map(show_endpoint, self.endpoints))
+
+    def lists(self, endpoint: str) -> bool:
+        return any(is_same_endpoint(endpoint, name) for name in self.endpoints)
+
+    def listing(self, endpoints: Sequence[str]) -> "Home":
+        """With these endpoints, of which there is at least one, in place of its own."""
+        return replace(self, joined_endpoints=_SEPARATOR.join(dict.fromkeys(endpoints)))
+
+    def is_live_at(self, url: str) -> bool:
+        return not self.is_backup and self.url == url
+
+
+def is_same_endpoint(one: str, other: str) -> bool:
+    return one == other or _partition(one) == _partition(other) is not None
+
+
+def show_endpoint(endpoint: str) -> str:
+    return endpoint or AMAZON
+
+
+def _partition(endpoint: str) -> str | None:
+    """Within each of Amazon's partitions, a bucket's name means one bucket at every endpoint."""
+    if not endpoint:
+        return "aws"
+    if not re.fullmatch(_AMAZON_S3, endpoint):
+        return None
+    return "aws-cn" if endpoint.endswith(".cn") else "aws-us-gov" if "us-gov-" in endpoint else "aws"
 
 
 class Forward(Struct, frozen=True, array_like=True):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, Stored, Unknown
+from bucketlog.bucket.moves import find_moved
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
@@ -25,11 +26,12 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.departures import note_departure
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
-from bucketlog.replica.residence import Residence, find_moved, original_of, recall_whereabouts
+from bucketlog.replica.residence import Residence
 from bucketlog.replica.rounds import list_rounds
 from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known
+from bucketlog.replica.whereabouts import is_own_server
 from bucketlog.tasks import Signal
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
@@ -102,7 +104,7 @@ class Replica:
             with suppress(Corrupt, DiskError):
                 self._local.unconfirm()
                 if not isinstance(error, OtherStore):
-                    await self._mark_diverged(error)
+                    self._mark_diverged(error)
                 if (held := self._local.status()) and held.position.round < self._local.owed.highest().round:
                     raise divergence.lost_write() from error  # an export, the usual advice, would be refused
             raise
@@ -166,23 +168,15 @@ class Replica:
         if self._bulletin:
             self._bulletin.leave()
 
-    async def _mark_diverged(self, error: Diverged) -> None:
+    def _mark_diverged(self, error: Diverged) -> None:
         """The mark stops everyone's offline reads, so only the copy's own place, judging that copy, may set it."""
         if self._has_outlived_its_copy():
             problem = "The bucket has lost commits that this process saw, and its checkout has gone on without them"
             raise Diverged(problem, advice="Open it again.") from error
         membership = read_membership(self._local.folder)
         is_own_url = membership is None or membership.url == self._client.bucket.url  # a join may be trying another
-        if is_own_url and not await self._is_at_a_copy():
+        if is_own_url and is_own_server(self._client.bucket, self._local.folder):
             self._local.distrust()
-
-    async def _is_at_a_copy(self) -> bool:
-        """The settings may lead to another server, which has a copy of the store at the same URL."""
-        bucket, known = self._client.bucket, recall_whereabouts(self._local.folder)
-        if known and known.endpoint != bucket.endpoint:
-            with suppress(Unavailable):
-                return bool(await original_of(self._client, known.home_for(bucket)))
-        return False
 
     def _has_outlived_its_copy(self) -> bool:
         """Whether it remembers rounds that the folder knows nothing of, as after `join --set-aside`."""
@@ -246,7 +240,7 @@ class Replica:
             self._see(found, etag)
             self._confirm(sent, confirmation, found.frames)
             if found.head and held:  # a join notes it itself
-                await self.residence.notice(found.head.index.home)
+                self.residence.notice(found.head.index.home)
         elif held:
             self._local.confirm(confirmation := Confirmation(held.position, etag, sent.at, sent.wall))
             self._confirm(sent, confirmation, [])

@@ -15,10 +15,10 @@ from bucketlog.checkout import (
     Checkout,
     Fence,
     LocalView,
-    cloned_from,
     extend_trail,
     has_remains,
     is_emptied,
+    listed_name,
     naming_writes,
     new_home,
     not_home,
@@ -26,7 +26,6 @@ from bucketlog.checkout import (
     note_whereabouts,
     original_of,
     read_collected_rounds,
-    recall_whereabouts,
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.history import setting
@@ -51,6 +50,7 @@ from bucketlog.resets.erased import (
 )
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
+from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head
@@ -67,7 +67,7 @@ from bucketlog.resets.standing import (
     replace_head,
 )
 from bucketlog.resets.strangers import require_no_strangers
-from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends, remembered_home
+from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -98,8 +98,6 @@ async def recover(
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
-    if not (dry_run or (to and force)):  # the test writes an object
-        await _require_no_clone(checkout)
     async with (
         stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
         aclosing(checkout.client.at(checkout.bucket.url)) as origin,
@@ -107,17 +105,6 @@ async def recover(
         recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
         found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
         return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
-
-
-async def _require_no_clone(checkout: Checkout) -> None:
-    """A clone is nearly always behind, so it looks like a store that was rolled back."""
-    bucket = checkout.bucket
-    if original := await cloned_from(checkout.client, recall_whereabouts(checkout.folder)):
-        raise NotLive(
-            f"{bucket.url} on {bucket.endpoint} is a clone of the store on {original}, so nothing was changed",
-            advice="Work in the original. If that is lost for good, keep every writer away from it, "
-            f"and add `--to {bucket.url} --force`.",
-        )
 
 
 class _Recovery:
@@ -137,6 +124,7 @@ class _Recovery:
         self._client = checkout.client
         self._origin = origin
         self._is_elsewhere = to is not None
+        self._is_forced = False
         self._predecessors = Predecessors(checkout, origin, to or origin)
         self._to_close: list[Place] = []
         self._salvage = Salvage(checkout, discard)
@@ -172,7 +160,7 @@ class _Recovery:
             )
         if found.head:
             await self._require_unhealthy(found.head)
-            await self._require_own_home()
+            self._require_own_home()
         if reopened := await self._predecessors.reopened():
             raise NotLive(
                 f"The store had left {reopened[0]}, which takes writes again, so nothing was changed",
@@ -185,7 +173,7 @@ class _Recovery:
     async def _look_here(self, remembered: Home | None) -> Place:
         client = self._client
         try:
-            return await look_at(client, self._origin, remembered)
+            return await look_at(client, self._origin, self._checkout.folder, remembered)
         except Unavailable as error:  # SeaweedFS can go on listing a `head` that is deleted
             reply = await client.get(names.HEAD)
             is_missing = isinstance(reply, Unknown) and reply.hint is Hint.MISSING
@@ -194,14 +182,15 @@ class _Recovery:
             if not self._may_discard:
                 raise unread(error) from error
         # Creating it tests this guess.
-        return Place(self._origin, client.bucket.url, Standing(CREATE), await original_of(client, remembered))
+        return Place(self._origin, client.bucket.url, Standing(CREATE), self._original_of(remembered))
 
     async def survey_elsewhere(self, to: BucketClient, force: bool) -> Standing:
         """It leaves the checkout's client at the new place."""
         checkout, earlier, is_own = self._checkout, self._predecessors, is_same_address(self._origin.bucket, to.bucket)
-        found = (target := await look_at(to, to, remembered_home(checkout) if is_own else None)).found
+        found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
+        self._is_forced = force
         await earlier.visit(target)
         if not (found.store_id or earlier.has_met_target):
             await require_no_strangers(to)
@@ -214,7 +203,7 @@ class _Recovery:
                     await self._go_to(place)
                     await self._require_unhealthy(place.found.head)
                     if not (force and place is target):
-                        await self._require_own_home()
+                        self._require_own_home()
                 sources.append(place)
         if earlier.unchecked and not force:
             raise NotLive(
@@ -267,7 +256,8 @@ class _Recovery:
         records.carry(Changes(closings.keys, closings.values, [commit] * len(closings.keys)))
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
-        id, time, home = new_id(start.round, 1, env.random), client.time(), await new_home(client)
+        id, time = new_id(start.round, 1, env.random), client.time()
+        home = await new_home(client, self._endpoints())
         recent, noted = checkout.recent_frames(), noted_in(view)
         waits = self._waited
         if self._is_elsewhere:
@@ -316,7 +306,7 @@ class _Recovery:
                 if self._is_elsewhere:
                     await checkout.relocate(client.bucket.at(client.bucket.url))
                 with suppress(Error):  # any later command finishes it
-                    await note_whereabouts(client, checkout.folder, home)
+                    note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
             if self._is_erasing and self._left_out.commit is None:
                 await delete_between(client, self._spared_below, start.round)
@@ -391,7 +381,7 @@ class _Recovery:
                 goes_on = before.head and found.head and self._left_out.goes_on_from(before.head, found.head)
                 if is_hurried := bool(goes_on and is_same_state(first, found)):
                     self._account_for(client, before, found)
-                elif found.head and not await original_of(client, found.home):
+                elif found.head and not self._original_of(found.home):
                     await self._require_unhealthy(found.head)
                 elif not is_same_state(first, found):
                     raise Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
@@ -452,6 +442,16 @@ class _Recovery:
         if not self._may_discard:
             raise unread(error) from error
         logger.warning("The recovery does without an object. %s.", error.problem)
+
+    def _original_of(self, home: Home | None) -> Home | None:
+        return original_of(self._client.bucket, home, self._checkout.folder)
+
+    def _endpoints(self) -> list[str]:
+        """Those that the store had, if it stays on their server. A forced recovery answers only for its own."""
+        bucket, home = self._client.bucket, remembered_home(self._checkout)
+        is_same_server = bucket.endpoint == self._origin.bucket.endpoint and not self._is_forced
+        is_listed = home is not None and listed_name(bucket, home, self._checkout.folder) is not None
+        return home.endpoints if home and is_same_server and is_listed else []
 
     def _history_s(self) -> float:
         return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
@@ -612,14 +612,14 @@ class _Recovery:
             advice = f"Use {self._client.bucket.url}, or run `bucketlog move` in a checkout of it."
         raise Conflict(f"The store is healthy at commit {head.position.commit}, so nothing was changed. {advice}")
 
-    async def _require_own_home(self) -> None:
+    def _require_own_home(self) -> None:
         """A checkout of a rehearsal on another server is ahead of the store too, when its settings lead back there."""
         bucket = self._client.bucket
         if is_same_address(bucket, self._origin.bucket) and (
-            home := await original_of(self._client, remembered_home(self._checkout))
+            home := self._original_of(remembered_home(self._checkout))
         ):
             raise Conflict(
-                f"This checkout last followed {home.url} on {home.endpoint or 'AWS'}, so it cannot show that "
+                f"This checkout last followed {home.url} on {home.shown_endpoints}, so it cannot show that "
                 f"{bucket.url} on {bucket.endpoint or 'AWS'} was rolled back, and nothing was changed. "
                 "Check the AWS settings, or recover in another checkout."
             )

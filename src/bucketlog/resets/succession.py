@@ -2,16 +2,18 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from pathlib import Path
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout, mark_end, original_of, places_before, recall_whereabouts
+from bucketlog.checkout import Checkout, listed_name, mark_end, original_of, places_before
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.protocol.position import Position
+from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
@@ -51,16 +53,11 @@ class Place(Struct, eq=False):
         return self.awaited_after >= 0 or not (self.copy_of or self.found.is_backup)
 
 
-async def look_at(client: BucketClient, server: BucketClient, remembered: Home | None = None) -> Place:
+async def look_at(client: BucketClient, server: BucketClient, folder: Path, remembered: Home | None = None) -> Place:
     """`remembered` stands in for the home that a lost `head` named."""
     found = await examine(client)
     home = found.home or (None if found.forward else remembered)
-    return Place(server, client.bucket.url, found, await original_of(client, home))
-
-
-def remembered_home(checkout: Checkout) -> Home | None:
-    known = recall_whereabouts(checkout.folder)
-    return known.home_for(checkout.bucket) if known else None
+    return Place(server, client.bucket.url, found, original_of(client.bucket, home, folder))
 
 
 class Predecessors:
@@ -103,7 +100,7 @@ class Predecessors:
             if (url, own.endpoint) not in self._seen:
                 try:
                     async with aclosing(self._origin.at(url)) as client:
-                        place = await look_at(client, self._origin)
+                        place = await look_at(client, self._origin, self._checkout.folder)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
                     found += [url] * (place.is_live and is_ours)
                     # A checkout that followed several moves at once noted only the first place.
@@ -125,7 +122,7 @@ class Predecessors:
             return
         try:
             async with aclosing(server.at(url)) as client:
-                place = await look_at(client, server, remembered)
+                place = await look_at(client, server, self._checkout.folder, remembered)
         except Unavailable as error:
             self.unchecked.append(f"{url} ({error.problem})")
             self.unread.append(url)
@@ -147,9 +144,11 @@ class Predecessors:
             await self._visit(*onward, after=forward.round)
             place.leads_on = self._seen[onward] is not None
         elif home := place.copy_of:
-            ours = self._remembered  # it may know the same place by another name for its server
-            is_ours = ours and (ours.url, ours.anchored_at) == (home.url, home.anchored_at)
-            await self._visit(home.url, ours.endpoint if ours and is_ours else home.endpoint)
+            if (ours := self._remembered) and (ours.url, ours.id) == (home.url, home.id):
+                home = ours  # the copy's list of endpoints may be older
+            buckets = self._origin.bucket, self._to.bucket
+            reached = (it.endpoint for it in buckets if listed_name(it, home, self._checkout.folder) is not None)
+            await self._visit(home.url, next(reached, home.endpoints[0]))
 
     @property
     def to_close(self) -> list[Place]:

@@ -29,7 +29,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.write_state import in_doubt
-from bucketlog.replica.clones import CloneUntested
+from bucketlog.replica.aliases import ProbeDenied
 from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
@@ -140,7 +140,7 @@ class Committer:
             try:
                 await self._replica.residence.examine(head.index)
                 await self._log.confirmer.confirm_last(head)
-            except (NotLive, CloneUntested, Unconfirmed) as error:
+            except (NotLive, ProbeDenied, Unconfirmed) as error:
                 if isinstance(error, Unconfirmed) and not self._client.was_denied:
                     raise
 

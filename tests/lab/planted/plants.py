@@ -52,7 +52,7 @@ from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
 from bucketlog.protocol.write_state import Stage, WriteState
-from bucketlog.replica import residence
+from bucketlog.replica import whereabouts
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
@@ -791,8 +791,8 @@ def a_key_need_only_begin_as_ours_do(round_of, key):
     return round_of(key.partition(".")[0])
 
 
-@plant(residence, "is_at", breaks=["two live stores"], needs=MOVING)
-async def a_copy_takes_writes(is_at, client, home):
+@plant(whereabouts, "is_at", breaks=["two live stores"], needs=MOVING)
+def a_copy_takes_writes(is_at, bucket, home, folder):
     return True
 
 

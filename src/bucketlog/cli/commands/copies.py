@@ -1,4 +1,4 @@
-"""`backup`, `move` and `recover`."""
+"""`backup`, `move`, `endpoints` and `recover`."""
 
 import shlex
 from argparse import Namespace
@@ -46,6 +46,19 @@ async def move(session: Session) -> None:
                 url, endpoint=args.endpoint, profile=args.profile, message=args.message, progress=progress
             )
         session.console.done(moved, f"The store is live at {moved.url}, as of commit {moved.commit}.")
+
+
+@takes(
+    Option("--add URL", "another name for the store's server, or AWS", action="append"),
+    Option("--remove URL", "a name that no longer leads there", action="append"),
+    Option("--force", "add one that cannot be tested, such as this checkout's own after the server was renamed"),
+    example="bucketlog endpoints --add https://minio.internal:9000",
+)
+async def endpoints(session: Session) -> None:
+    args = session.args
+    async with session.open() as db:
+        for name in await db.endpoints(add=args.add or (), remove=args.remove or (), force=args.force):
+            session.console.result({"endpoint": name}, name)
 
 
 @takes(

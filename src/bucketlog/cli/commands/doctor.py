@@ -61,7 +61,7 @@ async def _examine_place(url: str, timeout_s: float) -> list[Diagnosis]:
     async with aclosing(BucketClient(S3Bucket(url, env), env, timeout_s)) as client:
         try:
             found = await examine(client)
-            original = await original_of(client, found.home)
+            original = original_of(client.bucket, found.home, None)
         except Error as error:
             return [not_checked("home", "whether this is a copy", error.problem, "Try again.")]
     if found.forward:

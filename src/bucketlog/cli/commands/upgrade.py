@@ -25,7 +25,7 @@ async def upgrade(session: Session) -> None:
                 console.note(line)
 
     async with session.open() as db:
-        plan = await db.upgrade(dry_run=True)
+        plan = await db.upgrade(dry_run=True, force=args.force)
         lines = [f"{plan.url} is already in format {plan.to_format}."]
         if is_due := plan.from_format != plan.to_format:
             lines = [f"This takes {plan.url} to format {plan.to_format} for good, and every older release stops."]
