@@ -358,6 +358,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-28](bug-lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
 | [lead-29](bug-lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
 | [lead-41](bug-lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
+| [lead-42](bug-lead-42-rule-added-to-a-backup.md) | a backup does not notice a lifecycle rule that came after the first | fixed |
 | [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
 | [local-01](bug-local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | fixed |
 | [local-02](bug-local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |

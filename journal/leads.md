@@ -44,7 +44,6 @@ Testers and developers, all models, left these, from reading the code unless it 
 - With a kept segment deleted, `gc --keep-history 0` exited 7 and advised `verify`. The manual's repair, which begins with
   `snapshot --full`, then gave a sound store, so this is a right refusal.
 - A `gc` that begins during a release can be refused.
-- A backup onto an existing one does not notice a lifecycle rule that was added later.
 - Spares may pile up where only short commands run. Two unsealed rounds by 0.2.0 put later spares out of `recover`'s reach.
 - `test_a_lock_gets_no_reprieve` rests on the phase of the sweeps, and fails on 4 of 30 other seeds.
 - `upgrade` may never prove a holder dead while listings take over a third of its TTL.
