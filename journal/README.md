@@ -53,7 +53,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
-| [Renewals](renewals.md) | Why they have a thread | |
+| [Renewals](renewals.md) | Why they have a thread | A runner's now have [a process](renewer.md). |
+| [The renewer](renewer.md) | Why one process renews a runner's leases. It replaces the stand-in of the bugs standin, wraps, shift and relief. | |
 | [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
@@ -197,7 +198,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-07](bug-job-07-old-place-cleared.md) | clearing the old place after a move gives a lease two holders | fixed |
 | [job-08](bug-job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
 | [job-09](bug-job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
-| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | partly fixed |
+| [job-10](bug-job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
 | [job-11](bug-job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
 | [job-12](bug-job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
 | [job-13](bug-job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | fixed |
@@ -327,7 +328,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [core-03](bug-core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](bug-extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](bug-extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
-| [extra-03](bug-extra-03-overfull-link.md) | overfull link | partly fixed |
+| [extra-03](bug-extra-03-overfull-link.md) | overfull link | a limit |
 | [fences-01](bug-fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
 | [fences-02](bug-fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
 | [fences-03](bug-fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | fixed |
@@ -444,7 +445,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ledger-02](bug-ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |
 | [apis-06](bug-apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | fixed |
 | [apis-11](bug-apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
-| [ledger-04](bug-ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | open |
+| [ledger-04](bug-ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | fixed |
 | [known-03](bug-known-03-no-thread-waits-for-ever.md) | a command that can never get a thread waits for ever | fixed |
 | [admin-13](bug-admin-13-erasure-blames-the-disk.md) | an erasure blames a disk that has room | fixed |
 | [apis-14](bug-apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |
@@ -568,8 +569,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [scribe-02](bug-scribe-02-late-write-no-spare.md) | a write that comes after the wait at exit gets no spare | fixed |
 | [scribe-04](bug-scribe-04-command-gives-up-spare.md) | one hung request, and a command ends with no spare | fixed |
 | [vault-10](bug-vault-10-write-saved-during-a-recovery.md) | a write whose spare lands during a recovery is called saved, and is lost | fixed |
-| [shift-01](bug-shift-01-stand-in-too-late-for-a-lock.md) | the stand-in is too late for a job's lock | partly fixed |
-| [shift-02](bug-shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | open |
+| [shift-01](bug-shift-01-stand-in-too-late-for-a-lock.md) | the stand-in is too late for a job's lock | fixed |
+| [shift-02](bug-shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | fixed |
 | [shift-03](bug-shift-03-stand-in-too-late-when-throttled.md) | on a throttled bucket the stand-in is too late, and jobs start again | fixed |
 | [ci-03](bug-ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
 | [vault-01](bug-vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
@@ -580,8 +581,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [again-23](bug-again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
 | [relief-01](bug-relief-01-blocked-job-never-ends.md) | after an outage, an async job with a timeout and a retry stays running for good | fixed |
 | [relief-02](bug-relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |
-| [relief-03](bug-relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | open |
-| [relief-04](bug-relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | open |
+| [relief-03](bug-relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | fixed |
+| [relief-04](bug-relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | a limit |
 | [dusk-01](bug-dusk-01-process-never-exits.md) | a script that closes its database in `__del__` or in a suspended generator never exits | fixed |
 | [dusk-02](bug-dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
 | [dusk-03](bug-dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
@@ -592,7 +593,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [again-24](bug-again-24-second-try-lets-a-late-write-be-saved.md) | after a second try of `recover --to`, the old place calls a write saved, and it is lost | fixed |
 | [again-25](bug-again-25-refused-recovery-stops-the-winner.md) | of two recoveries at once, the refused one stops the store | fixed |
 | [again-26](bug-again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | fixed |
-| [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | open |
+| [relief-05](bug-relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | fixed |
 | [ci-05](bug-ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
 | [strict-01](bug-strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
 | [closer-01](bug-closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |

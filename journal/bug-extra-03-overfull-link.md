@@ -1,6 +1,6 @@
 # extra-03: overfull link
 
-State: partly fixed
+State: a limit
 
 Found by: the project's own measurements.
 
@@ -16,8 +16,10 @@ before, and now kept it for all 130 s.
 
 Cost: Such a holder catches up more slowly if its link is far or throttled, and not full.
 
-Still open: A link that serves replies strictly in turn, and takes over half the TTL for one object, still costs the
-lease. No reply reaches the holder in time, so it must stop.
+Limit: A link that serves replies strictly in turn, and takes over half the TTL for one object, still costs the lease. No reply
+reaches the holder in time, and it cannot tell that from being cut off, so promise 2 makes it stop. Nor can it keep others off, since
+each renewal needs the last one's reply. A [renewer](renewer.md) shares the link, and any program's download has the same effect.
+The manual gives the limit.
 
 Failed attempt: Reading segments in ranges of 16 kB, one at a time, lost the test's lease just as soon. The replies that
 hold it up are of `head` itself: 34 and 51 kB, at 18 kB/s and a TTL of 5 s. A busy `head` changes between ranges, so it
@@ -26,4 +28,3 @@ cannot be read in pieces. What remains is for a lagging holder to follow only se
 Later: This fix brought standin-10.
 
 Test: `test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease` in `tests/replica/test_full_link.py`.
-The rest is `test_a_holder_on_an_overfull_link_keeps_its_lease`, in `tests/known_issues/`, expected to fail.

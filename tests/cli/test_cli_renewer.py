@@ -215,6 +215,17 @@ def test_a_renewer_ends_with_its_runners_database(cli, teammate):
     assert runner.poll() is None
 
 
+def test_a_call_that_keeps_the_gil_costs_no_lock_to_a_job_in_a_child_process(cli, teammate):
+    os.mkfifo(cli.folder / "gate")
+    (cli.folder / "tool.py").write_text(RUNNER.partition("with bucketlog.open() as db")[0])
+    define(cli, task={"function": "tool:task"})
+    teammate.jobs.submit("task", "one", args={"lock": "x", "reopen": True})
+    cli.start("work")
+    until((cli.folder / "one").exists)
+    cli("lock", "x", "-w", str(2 * TTL_S), "--", "true", code=5)
+    finish(cli, teammate)
+
+
 def test_a_command_that_is_frozen_while_the_gil_is_kept_goes_on_and_is_not_timed_out(cli, teammate, store, url):
     program = RUNNER.replace('{"task": task}', '{"task": task, "other": other}, concurrency=2').replace(
         "with bucketlog.open() as db",

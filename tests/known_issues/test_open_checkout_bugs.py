@@ -1,24 +1,10 @@
 """Open bugs in following the log, and in the checkout's folder."""
 
-from lease_stage import take
 from open_bugs import expect, open_bug
-from replica.test_full_link import AS_IN_A_CROWD, LINK_BYTES_PER_S, write
 from upkeep_helpers import head_of
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.bucket import Downlink
-
-
-@open_bug("extra-03")
-@virtual
-async def test_a_holder_on_an_overfull_link_keeps_its_lease(world):
-    world.tuning = AS_IN_A_CROWD
-    writer, far = await world.start("writer"), await world.start("far")
-    lease = await take(far, ttl=5)
-    world.bucket.downlinks["far"] = Downlink(LINK_BYTES_PER_S / 10)
-    await writer.run(write(writer.db, 3 * LINK_BYTES_PER_S / 10, 60))
-    expect(not lease.is_lost, "the lease was lost, though no request failed")
 
 
 @open_bug("other-17")

@@ -39,6 +39,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
+from bucketlog.job_clock import current_clock
 from bucketlog.leases.fences import ambient_fences, inside, new_block, own_fences, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
 from bucketlog.protocol.divergence import require_kept
@@ -376,6 +377,10 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.leases.regaining import kept_through_outages
 
         checkout = self._checkout
+        if current_clock():  # a job's own process may keep the GIL too
+            from bucketlog.supervisor.renewer.handle import use_renewer
+
+            use_renewer(checkout)
         lease = await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
         return kept_through_outages(checkout, lease)
 
