@@ -57,6 +57,28 @@ for a recovery, and a GET after a slow spare.
 
 A first idea was to judge descent by round numbers. A bucket that is put back and written to has higher numbers too.
 
+It was also a mistake to demand the second read before *building* on a round. With 40 writers and 3 s added to every request,
+racers were outrun during that read, so none lost a swap, none posted, and no combiner arose: about 140 of 160 writes timed out.
+A successor needs only that the spare is stored. Without that read none fails, and the median is 31 to 34 s, where 0.2.3 took
+18 to 71 s and failed 57 writes in one of three seeds. These are simulated times.
+
+## The timetable of a store that waits
+
+Its rounds take two PUTs, so writers look later, post again later, and give the combiner longer. And a writer that sees a new
+round leaves its spare to the maker for 0.1 s, where each used to store it too. These figures are from the simulated bucket at S3's
+latency, over four seeds. Each cell has the median and p99 seconds until saved, and the PUTs for each write.
+
+| | 8 steady writers | 20 now and then, 4 of them far | 60 at once, 10 far |
+|---|---|---|---|
+| No wait | 0.16, 0.38, 2.4 | 0.15, 0.52, 3.8 | 0.27, 0.98, 1.7 |
+| Waiting, by the old timetable | 0.30, 0.68, 3.0 | 0.31, 0.82, 4.1 | 0.40, 1.71, 2.4 |
+| With the longer timetable | 0.30, 0.68, 3.0 | 0.31, 0.83, 4.0 | 0.38, 1.70, 2.1 |
+| Also leaving the spare to its maker | 0.27, 0.66, 2.4 | 0.27, 0.83, 3.5 | 0.36, 1.67, 1.8 |
+
+So the timetable gains little here. The old one already made no needless takeover in these runs. With every simulated test of the
+writer made to wait, the two changes together mended those of a starved combiner and of fairness. Three that count requests, rounds or
+downloads at the pace of one PUT still fail there.
+
 ## Old versions of `head`
 
 Only the newest sound one is read. Older ones add nothing but what was erased or rolled back, and it is passed over too if
