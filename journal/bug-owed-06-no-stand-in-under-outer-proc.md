@@ -13,4 +13,6 @@ is all that it needs. A runner with no `/proc` at all still has no stand-in.
 
 Cost: Such a runner now has the second process too.
 
-Test: `test_a_runner_has_a_stand_in_where_proc_shows_another_namespaces_ids`, in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [renewer](renewer.md) has replaced the stand-in.
+
+Test: `test_a_runner_has_a_renewer_where_proc_shows_another_namespaces_ids`, in `tests/cli/test_cli_blocked_runners.py`.

@@ -16,4 +16,6 @@ read again. No job started again in two runs at each of those shares, and the ca
 Cost: It beats a renewal that would have landed in that quarter. An outage that covers the whole quarter can still cost a starved
 runner its jobs, where in 0.2.2 it had to cover half the TTL.
 
-Test: `test_a_stand_in_does_not_leave_a_job_to_the_last_seconds_of_its_ttl`, in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [renewer](renewer.md) has replaced the stand-in.
+
+Test: `test_an_outage_of_a_third_of_the_ttl_costs_no_job_that_keeps_the_gil`, in `tests/cli/test_cli_renewer.py`.

@@ -13,4 +13,6 @@ time, of 8 MB.
 
 Cost: Each call that runs a callable still starts that interpreter.
 
-Test: `test_a_stand_in_that_is_dismissed_at_once_loads_nothing` in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [renewer](renewer.md) has replaced the stand-in.
+
+Test: `test_a_renewer_ends_with_its_runners_database`, in `tests/cli/test_cli_renewer.py`.

@@ -12,4 +12,6 @@ Fix: The thread that sends the ticks waits for it at the end.
 
 Cost: There the stand-in is the runner's child, so a job must not wait for all of its process's children.
 
-Test: `test_a_runner_that_adopts_its_stand_in_leaves_no_zombie` in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [renewer](renewer.md) has replaced the stand-in.
+
+Test: `test_a_runner_that_adopts_its_renewer_leaves_no_zombie`, in `tests/cli/test_cli_blocked_runners.py`.

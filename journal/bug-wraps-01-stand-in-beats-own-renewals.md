@@ -15,4 +15,6 @@ its last second (shift-03).
 Cost: It then has less time to spare on a slow bucket. It still beats a renewal that would have landed in that quarter, and
 any slow one while a job holds a lock.
 
-Test: `test_a_stand_in_leaves_renewals_alone_that_are_slow_but_in_time` in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [renewer](renewer.md) has replaced the stand-in.
+
+Test: `test_renewals_that_are_slow_but_in_time_cost_no_lease`, in `tests/cli/test_cli_blocked_runners.py`.
