@@ -53,6 +53,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
+| [Failing safe](failing-safe.md) | Which leases a write is under when nothing has labelled it | |
 | [Renewals](renewals.md) | Why they have a thread | A runner's now have [a process](renewer.md). |
 | [The renewer](renewer.md) | Why one process renews a runner's leases. It replaces the stand-in of the bugs standin, wraps, shift and relief. | |
 | [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
@@ -96,7 +97,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-03](bug-loss-03-killed-put-lands-late.md) | a killed command's put lands on top of the next | fixed |
 | [loss-04](bug-loss-04-undo-finds-nothing-to-do.md) | an unknown write lands after its undo has found nothing to do | fixed |
 | [loss-05](bug-loss-05-doubt-on-a-full-disk.md) | a write abandoned on a full disk lands on top of the next | fixed |
-| [loss-06](bug-loss-06-pool-writes-on.md) | a pool writes on after its block's lease is lost | partly fixed |
+| [loss-06](bug-loss-06-pool-writes-on.md) | a pool writes on after its block's lease is lost | fixed |
 | [loss-07](bug-loss-07-programs-are-not-fenced.md) | a program that a block or a callable starts is not fenced | fixed |
 | [loss-08](bug-loss-08-executor-writes-on.md) | a cancelled async job goes on writing from its executor | fixed |
 | [loss-09](bug-loss-09-cleared-environment.md) | a job's step under env -i saves after job cancel | fixed |
@@ -218,7 +219,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-27](bug-job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
 | [job-28](bug-job-28-wrong-date-starts-early.md) | a wrong date at the bucket starts jobs early | fixed |
 | [job-29](bug-job-29-outage-fails-a-call.md) | an outage fails a job that is inside a call | fixed |
-| [job-30](bug-job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | partly fixed |
+| [job-30](bug-job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | no fix can exist |
 | [job-31](bug-job-31-install-under-a-runner.md) | `pip install` under a runner fails or loses its jobs | fixed |
 | [job-32](bug-job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
 | [job-33](bug-job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
@@ -336,7 +337,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-06](bug-fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | fixed |
 | [fences-07](bug-fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | fixed |
 | [fences-05](bug-fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | fixed |
-| [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | partly fixed |
+| [fences-08](bug-fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | fixed |
 | [fences-09](bug-fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | fixed |
 | [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
@@ -484,15 +485,15 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rescue-05](bug-rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
 | [handed-01](bug-handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
 | [handed-02](bug-handed-02-system-in-a-spawned-worker.md) | `from os import system` is not fenced in a spawned worker | fixed |
-| [handed-03](bug-handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | partly fixed |
-| [handed-04](bug-handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | partly fixed |
-| [handed-05](bug-handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | partly fixed |
-| [handed-06](bug-handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | partly fixed |
-| [handed-07](bug-handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed |
-| [handed-08](bug-handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | partly fixed |
+| [handed-03](bug-handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | fixed |
+| [handed-04](bug-handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | no fix can exist |
+| [handed-05](bug-handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | fixed |
+| [handed-06](bug-handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | fixed |
+| [handed-07](bug-handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed, then [narrowed](failing-safe.md#what-it-refuses) |
+| [handed-08](bug-handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | fixed |
 | [handed-09](bug-handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
 | [handed-10](bug-handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
-| [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | open |
+| [handed-11](bug-handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | fixed |
 | [handed-12](bug-handed-12-block-spoils-a-commands-marker.md) | A Python block under `lock` lets the command's later `env -i` steps past the fence | fixed |
 | [third-01](bug-third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
 | [third-02](bug-third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |
@@ -604,7 +605,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [seal-03](bug-seal-03-block-ended-at-exit-unfences.md) | a block that ends while Python is finalizing lets its programs go | fixed |
 | [seal-04](bug-seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |
 | [coda-01](bug-coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | fixed |
-| [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | open |
+| [coda-02](bug-coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | fixed |
 | [slots-01](bug-slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |
 | [tables-01](bug-tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |
 | [partway-01](bug-partway-01-error-after-a-saved-batch.md) | after a saved batch, `cancel_many` raises an error that says nothing was written | fixed |

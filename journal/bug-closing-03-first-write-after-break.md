@@ -1,6 +1,6 @@
 # closing-03: the first write after `break` out of an async generator that holds a lease is refused
 
-State: listed with another bug, handed-04, which is partly fixed
+State: listed with another bug, handed-04, for whose remainder no fix can exist
 
 Found by: a tester of the last fixes, a model.
 

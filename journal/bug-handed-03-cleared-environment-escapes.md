@@ -1,6 +1,6 @@
 # handed-03: `env -i` escapes a block's fence unless the holder's `subprocess` starts it
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -19,8 +19,12 @@ once: 25 ms for 1,000 of them. A command too long to quote within 120,000 bytes 
 
 Test: `test_a_program_without_the_variable_is_refused` in `tests/leases/test_wrapped_library.py`.
 
-Still open: A command without the variable whose noted ancestors have all exited, as after `env -i command &`. It has
+Left open in 0.2.3: A command without the variable whose noted ancestors have all exited, as after `env -i command &`. It has
 the process group and session of its holder's other programs, and nothing else that names the block. A descriptor would
 reach it, but not through `sudo` or `subprocess`, which close it. Markers are also read only in the checkout that the
-command uses, so in another it needs an ancestor that was started with the variable. The first has a test in
-`tests/known_issues/test_open_handed_on_work_bugs.py`.
+command uses, so in another it needs an ancestor that was started with the variable.
+
+Fixed in 0.3.0: A holder [names itself in a resource limit](failing-safe.md#a-program-with-no-variables-and-no-ancestors),
+which an orphan inherits, and its file is in no checkout. That is on Linux. The shell of `os.system` no longer notes itself.
+`test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fenced` is in
+`tests/leases/test_unlabelled_programs.py`.

@@ -1,6 +1,6 @@
 # handed-05: In a block's program, `db.unfenced()` does not reach pools or threads
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -15,4 +15,9 @@ inherited. A bare thread and a pool's initializer are still fenced, as they may 
 Cost: A worker that gets such work loads bucketlog, and has the standard library wrapped.
 
 Test: `unfenced_pool_in_a_program`, `unfenced_spawned_pool_in_a_program` and `lease_inside_unfenced` in
-`tests/leases/test_wrapped_library.py`. What remains is in `tests/known_issues/test_open_handed_on_work_bugs.py`.
+`tests/leases/test_wrapped_library.py`.
+
+Fixed in 0.3.0: Such a thread is now treated as it would be in the holder. It may serve anyone, so a
+[loss](failing-safe.md) refuses it, and an exception does not.
+`test_a_thread_that_a_blocks_program_starts_unfenced_is_refused_only_after_a_loss` is in
+`tests/leases/test_unlabelled_programs.py`.

@@ -1,6 +1,6 @@
 # handed-06: A pool's method that was looked up before the first lease hands on no fence
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -23,7 +23,9 @@ Those of ddtrace, OpenTelemetry, Sentry and gevent need no search.
 
 Test: The programs named `*_bound_early` and `submit_*` in `tests/leases/test_wrapped_library.py`.
 
-Still open: Such a hidden method, looked up before the first lease, if `gc.freeze()` has put the original out of that
+Left open in 0.2.3: Such a hidden method, looked up before the first lease, if `gc.freeze()` has put the original out of that
 search's reach. Python can only unfreeze everything, which would undo the program's choice. Following the patch's own
-references leads through its globals to the whole heap, in Python. Its test is in
-`tests/known_issues/test_open_handed_on_work_bugs.py`.
+references leads through its globals to the whole heap, in Python.
+
+Fixed in 0.3.0: [Fences now fail safe](failing-safe.md), so work that misses its label is under all of the process's leases.
+No code object is changed, and the heap is not searched. The test is in `tests/leases/test_unlabelled_programs.py`.

@@ -1,6 +1,6 @@
 # handed-08: Three programs work until they take a lease
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -17,5 +17,8 @@ Cost: None known.
 
 Test: `submit_was_mocked` and `system_as_a_class_attribute` in `tests/leases/test_wrapped_library.py`.
 
-Still open: A plain function that fakes either one. It looks the same as a tracer's wrapper, whose work must be fenced.
-Its test is in `tests/known_issues/test_open_handed_on_work_bugs.py`.
+Left open in 0.2.3: A plain function that fakes either one. It looks the same as a tracer's wrapper, whose work must be fenced.
+
+Fixed in 0.3.0: [Fences now fail safe](failing-safe.md), so a tracer's work is fenced without a wrapper, and whatever
+hides the original is left alone. `test_a_faked_os_system_and_submit_get_their_arguments_as_given` is in
+`tests/leases/test_unlabelled_programs.py`.

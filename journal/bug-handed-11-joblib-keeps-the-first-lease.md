@@ -1,6 +1,6 @@
 # handed-11: A job that raises fails the next job that uses `joblib.Parallel`
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,6 +9,8 @@ Showed: Job 1 used `joblib.Parallel` and raised. Job 2's workers got `LeaseLost`
 Cause: joblib keeps its workers between calls. They start as a `Process` of the first block, and its executor is none
 of the wrapped ones, so later work brings no lease.
 
-Fix: None was tried, for lack of time. Letting the workers go is unsafe until their work carries its own leases.
+In 0.2.3: No fix was tried, for lack of time. Letting the workers go is unsafe until their work carries its own leases.
 
-Test: `tests/known_issues/test_open_handed_on_work_bugs.py`.
+Fixed in 0.3.0: The `submit` of joblib's executor is wrapped like the others, if joblib is loaded when the block begins.
+Its workers then start with no label, which is [safe](failing-safe.md), and each piece of work brings its own.
+`test_joblibs_workers_are_under_the_block_that_gave_them_their_work` is in `tests/leases/test_unlabelled_programs.py`.

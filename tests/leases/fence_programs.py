@@ -342,6 +342,21 @@ def thread_around_an_inner_loss(db):
             db.break_lease("inner")
 
 
+def thread_around_a_forgotten_inner_loss(db):
+    thread_around_an_inner_loss(db)
+    db.forget_lost_leases()
+
+
+def thread_of_a_job_around_a_forgotten_inner_loss(db):
+    thread_of_a_job_around_an_inner_loss(db)
+    db.forget_lost_leases()
+
+
+def thread_inside_a_forgotten_loss(db):
+    thread_inside_an_inner_loss(db)
+    db.forget_lost_leases()
+
+
 def thread_of_a_job_around_an_inner_loss(db):
     def job(_):
         threading.Thread(target=write).start()

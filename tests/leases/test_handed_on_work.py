@@ -180,7 +180,6 @@ TOLD_APART = [
     "program with its own variables",
     *["program that clears its own variables", "program that clears its child's variables"] * (sys.platform == "linux"),
     "os.system",
-    "imported system",
     "os.system in a new worker",
     "posix_spawn",
     "posix_spawnp",
@@ -194,13 +193,13 @@ TOLD_APART = [
     "process pool by forkserver",
     "process by fork",
     "process by forkserver",
-    "process that a thread spawns",
     "spawned process's program without the variable",
     "initializer by fork",
     "initializer by spawn",
     "initializer of a multiprocessing pool",
 ]
-MAY_BE_ANYONES = ["thread", "initializer of a thread pool"]
+MAY_BE_ANYONES = ["thread", "initializer of a thread pool", "process that a thread spawns"]
+UNLABELLED = ["imported system"]
 
 
 @pytest.fixture
@@ -239,7 +238,7 @@ def test_ending_one_of_two_leases_refuses_its_work_and_no_other(db, stack, tmp_p
     assert [wait_for(tmp_path / name) for name in leases] == ["LeaseLost", "saved"]
 
 
-@pytest.mark.parametrize("way", [*TOLD_APART, *MAY_BE_ANYONES])
+@pytest.mark.parametrize("way", [*TOLD_APART, *MAY_BE_ANYONES, *UNLABELLED])
 def test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing(db, stack, tmp_path, way):
     hand_on = ways_to_hand_on(way, stack)
     with pytest.raises(LeaseLost), db.lease("x") as lease:
@@ -249,6 +248,10 @@ def test_work_that_outlasts_a_block_whose_lease_was_lost_saves_nothing(db, stack
         db.put("noticed", 1)
     (tmp_path / "go").touch()
     assert wait_for(tmp_path / "late") == "LeaseLost"
+    if way in UNLABELLED:
+        hand_on(tmp_path, "may be its work")
+        assert wait_for(tmp_path / "may be its work") == "LeaseLost"
+        db.forget_lost_leases()
     hand_on(tmp_path, "unrelated")
     assert wait_for(tmp_path / "unrelated") == "saved"
 
@@ -267,7 +270,7 @@ def test_a_block_that_returns_lets_its_work_go_and_one_that_raises_only_threads(
     assert raises or not list(tmp_path.glob(".bucketlog/leases/block-*"))
 
 
-@pytest.mark.parametrize("way", ["thread pool", "program", "imported system", "spawnv", "program in uvloop"])
+@pytest.mark.parametrize("way", ["thread pool", "program", "os.system", "spawnv", "program in uvloop"])
 def test_work_that_is_started_unfenced_is_no_part_of_the_block(db, stack, tmp_path, way):
     hand_on = ways_to_hand_on(way, stack)
     with pytest.raises(LeaseLost), db.lease("x") as lease:
@@ -278,7 +281,8 @@ def test_work_that_is_started_unfenced_is_no_part_of_the_block(db, stack, tmp_pa
         assert wait_for(tmp_path / "free") == "saved"
 
 
-def test_a_program_gets_no_lease_that_another_thread_holds(db, stack, tmp_path):
+@pytest.mark.parametrize("is_unfenced", [False, True])
+def test_a_program_is_under_another_threads_lease_unless_it_is_started_unfenced(db, stack, tmp_path, is_unfenced):
     def hold():
         with pytest.raises(LeaseLost), db.lease("x") as lease:
             (tmp_path / "held").touch()
@@ -288,10 +292,11 @@ def test_a_program_gets_no_lease_that_another_thread_holds(db, stack, tmp_path):
 
     join = started(threading.Thread(target=hold))
     wait_for(tmp_path / "held")
-    stack.enter_context(subprocess.Popen(argv(tmp_path, "free")))
+    with db.unfenced() if is_unfenced else nullcontext():
+        stack.enter_context(subprocess.Popen(argv(tmp_path, "free")))
     join()
     (tmp_path / "go").touch()
-    assert wait_for(tmp_path / "free") == "saved"
+    assert wait_for(tmp_path / "free") == ("saved" if is_unfenced else "LeaseLost")
 
 
 def test_the_look_up_of_credentials_gets_no_lease(db):
@@ -369,7 +374,10 @@ def test_a_workers_thread_outlasts_the_block_that_raised_and_is_fenced_by_the_ne
         said = [pool.submit(use_the_kept_thread, tmp_path, "held").result()]
         close_behind_its_back(db, lease)
         said.append(pool.submit(use_the_kept_thread, tmp_path, "late").result())
-    assert [*said, pool.submit(use_the_kept_thread, tmp_path, "free").result()] == ["saved", "LeaseLost", "saved"]
+    said.append(pool.submit(use_the_kept_thread, tmp_path, "later").result())
+    db.forget_lost_leases()
+    said.append(pool.submit(use_the_kept_thread, tmp_path, "free").result())
+    assert said == ["saved", "LeaseLost", "LeaseLost", "saved"]
 
 
 def test_a_program_that_a_cancelled_job_spawns_directly_saves_nothing(db, tmp_path):

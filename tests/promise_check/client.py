@@ -158,9 +158,10 @@ class Client:
         self.read(driver, "get", "sum")
         time.sleep(0.5)
 
-    def repeat(self, action, *arguments):
+    def repeat(self, action, driver, *arguments):
         while not (self.folder / "calm").exists():
-            action(*arguments)
+            forget_lost_leases(driver)
+            action(driver, *arguments)
             time.sleep(self.random.random() * 0.1)
 
     def join(self, url):
@@ -210,11 +211,18 @@ class Client:
             self.settle(driver)
         answer = None
         while not answer:
+            forget_lost_leases(driver)
             with self.writing() as (txn, answer):
                 answer.update(driver.write(**txn))
             self.read(driver, "get", self.key())
         while not self.read(driver, "scan", ""):
             time.sleep(0.2)
+
+
+def forget_lost_leases(driver):
+    """Before a step that is no part of the work under one."""
+    if not isinstance(driver, Command):
+        driver.db.forget_lost_leases()
 
 
 def main(mode, folder, *arguments):

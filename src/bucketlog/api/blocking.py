@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, ov
 
 from bucketlog.api.database import AsyncDatabase, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
-from bucketlog.api.leases import AsyncLease, Held
+from bucketlog.api.leases import AsyncLease, Held, LeaseBlock
 from bucketlog.api.results import Position, Record, Transacted
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
@@ -26,7 +26,7 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import LocalView
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
-from bucketlog.leases.fences import inside, new_block
+from bucketlog.leases.fences import running_jobs
 from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.protocol.documents import encode_key
 from bucketlog.tasks import call_on
@@ -193,7 +193,7 @@ class Database(Writes):
     get_at = _blocking(AsyncDatabase.get_at)
     leases = _blocking(AsyncDatabase.leases)
     break_lease = _blocking(AsyncDatabase.break_lease)
-    work = _blocking(AsyncDatabase.work)
+    work = running_jobs()(_blocking(AsyncDatabase.work))  # in the caller's own context
     apply = _blocking(AsyncDatabase.apply)
     import_file = _blocking(AsyncDatabase.import_file)
     export = _blocking(AsyncDatabase.export)
@@ -242,32 +242,34 @@ class Database(Writes):
     @_documented_as(AsyncDatabase.lease)
     def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> Iterator[Lease]:
         checkout = self._inner._checkout
-        granted: list[Holding] = []  # a signal may come between the grant and this thread's hearing of it
+        granted: list[LeaseBlock] = []  # a signal may come between the grant and this thread's hearing of it
 
         async def acquire() -> Holding:
-            granted.append(lease := await self._inner._acquire(name, ttl, wait))
+            granted.append(LeaseBlock(checkout, lease := await self._inner._acquire(name, ttl, wait)))
             return lease
 
-        block = None
         try:
             lease = self._thread.run(acquire())
-            with inside(block := new_block(checkout, lease)):
+            with granted[0].entered():
                 yield Lease(AsyncLease(checkout, lease), self._thread)
                 if self._inner._open_checkout and not sys.is_finalizing():
                     self._thread.run(lease.goes_on_after(0))  # one that is only suspended is not lost
         except BaseException:
             if granted and self._inner._open_checkout and not sys.is_finalizing():
-                self._thread.run(granted[0].abandon())
+                self._thread.run(granted[0].release(has_returned=False))
             raise
         else:
             if not self._inner._open_checkout or sys.is_finalizing():
                 lease.check()
             if not sys.is_finalizing():
-                self._thread.run(lease.finish())
+                self._thread.run(granted[0].release(has_returned=True))
         finally:
-            if block:
-                was_held = not (lease.was_lost_at_end or sys.is_finalizing())  # when the log can no longer be asked
-                block.settle(was_held=was_held, is_confirmed=lease.is_closed)
+            if granted:
+                granted[0].leave()
+
+    @_documented_as(AsyncDatabase.forget_lost_leases)
+    def forget_lost_leases(self) -> None:
+        self._inner.forget_lost_leases()
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, cast
 
 from bucketlog.api.jobs import AsyncJobLedger
-from bucketlog.api.leases import AsyncLease, open_grants, wait_s
+from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
 from bucketlog.api.results import (
     BucketStatus,
@@ -40,7 +40,7 @@ from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_cop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.job_clock import current_clock
-from bucketlog.leases.fences import ambient_fences, inside, new_block, own_fences, unfenced
+from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
 from bucketlog.protocol.divergence import require_kept
 from bucketlog.protocol.documents import (
@@ -326,25 +326,33 @@ class AsyncDatabase(AsyncWrites):
         """
         checkout = self._checkout
         lease = await self._acquire(name, ttl, wait)
-        block = new_block(checkout, lease)
+        block = LeaseBlock(checkout, lease)
         try:
-            with inside(block):
+            with block.entered():
                 yield AsyncLease(checkout, lease)
                 await lease.goes_on_after(0)  # one that is only suspended is not lost
         except BaseException:
-            await lease.abandon()
+            await block.release_even_if_cancelled(has_returned=False)
             raise
         else:
-            await lease.finish()
+            await block.release_even_if_cancelled(has_returned=True)
         finally:
-            block.settle(was_held=not lease.was_lost_at_end, is_confirmed=lease.is_closed)
+            block.leave()
 
     def unfenced(self) -> AbstractContextManager[None]:
-        """A block whose writes to this store are no part of the work under any lease that this process holds.
+        """A block whose writes to this store are no part of the work under any lease that this process holds or lost.
 
         It is a plain `with`, and covers this thread or task and the tasks that it starts.
         """
         return unfenced(self._checkout)
+
+    def forget_lost_leases(self) -> None:
+        """Let the rest of this process write to the store again, after it has lost a lease or had a job stopped.
+
+        Call it once the work under those leases has stopped. What their blocks started themselves stays refused.
+        It is a plain call.
+        """
+        forget_lost_leases(self._checkout)
 
     async def leases(self, *, offline: bool = False) -> list[LeaseInfo]:
         """The open grants at a current commit, or `offline` in the local copy, in order of kind and name."""
@@ -445,18 +453,19 @@ class AsyncDatabase(AsyncWrites):
         from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.runner import work
 
-        return await work(
-            self._checkout,
-            find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
-            async_in_threads=self._owns_loop,
-            concurrency=concurrency,
-            ttl=ttl,
-            until_idle=until_idle,
-            max_jobs=max_jobs,
-            queues=queues,
-            control=control,
-            on_event=on_event,
-        )
+        with running_jobs():
+            return await work(
+                self._checkout,
+                find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
+                async_in_threads=self._owns_loop,
+                concurrency=concurrency,
+                ttl=ttl,
+                until_idle=until_idle,
+                max_jobs=max_jobs,
+                queues=queues,
+                control=control,
+                on_event=on_event,
+            )
 
     # Files and upkeep
 

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from bucketlog.api.results import LeaseInfo
@@ -11,11 +13,52 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
-from bucketlog.leases.fences import known_fences
+from bucketlog.leases.fences import inside, known_fences, new_block, note_left
+from bucketlog.leases.releases import Release
 from bucketlog.protocol.documents import is_number
+from bucketlog.tasks import retrieve_failure, start_lazily
 
 if TYPE_CHECKING:
     from bucketlog.leases.regaining import Holding
+
+
+class LeaseBlock:
+    """The block of `db.lease`, and its release."""
+
+    def __init__(self, checkout: Checkout, lease: Holding) -> None:
+        self._lease, self._block = lease, new_block(checkout, lease)
+        self._releasing: asyncio.Task[None] | None = None
+
+    @contextmanager
+    def entered(self) -> Iterator[None]:
+        from bucketlog.leases.holder import Tenure
+
+        with inside(self._block):
+            try:
+                yield
+            finally:
+                held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
+                self._block.release = Release(held.name, held.grant.token, held.lineage.hex(), held.stamp())
+
+    async def release(self, has_returned: bool) -> None:
+        """Only a release that the log has confirmed lets the block's work go."""
+        try:
+            await (self._lease.finish() if has_returned else self._lease.abandon())
+        finally:
+            self._block.settle(was_held=self._lease.is_closed and not self._lease.was_lost_at_end)
+
+    async def release_even_if_cancelled(self, has_returned: bool) -> None:
+        """Cut short, it would count as a loss, and so refuse the rest of the process's writes."""
+        self._releasing = start_lazily(self.release(has_returned))
+        self._releasing.add_done_callback(retrieve_failure)
+        self._releasing.add_done_callback(lambda _: self._block.settle(was_held=False))  # if it never began
+        await asyncio.shield(self._releasing)
+
+    def leave(self) -> None:
+        """Last of all, in the caller's context."""
+        if self._releasing is None:
+            self._block.settle(was_held=False)
+        note_left(self._block)
 
 
 class Held:

@@ -20,6 +20,7 @@ from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
 from bucketlog.environment import Environment, allow_open_files
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.holders_above import announce
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
 from bucketlog.protocol.documents import is_number, require_message
 from bucketlog.snapshots.reports import Recovery
@@ -132,6 +133,7 @@ def open_async(
         if isinstance(client.bucket, S3Bucket):
             client.bucket.traits.recall(folder)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
+        announce()
         return AsyncDatabase(checkout, max_staleness, follow, opened_at)
 
     return Opening(start)

@@ -19,6 +19,7 @@ from bucketlog.handoff.host import Guest
 from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
 from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
+from bucketlog.leases.holders_above import holders_fences, holders_of
 from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
 
@@ -80,7 +81,8 @@ class _GuestDatabase(AsyncDatabase):
 
     def _fences(self) -> Sequence[Fence]:
         parents = leases_of(self._guest.pid, self._guest.request.environ, leases_folder(self._checkout))
-        return inherited_fences(self._checkout, parents)
+        holders = holders_of(self._guest.pid, self._guest.request.environ)
+        return [*inherited_fences(self._checkout, parents), *holders_fences(self._checkout, holders, parents)]
 
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results

@@ -9,7 +9,6 @@ An ancestor may have been started with the variable. Failing that, two kinds of 
 """
 
 import os
-import shlex
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cache
@@ -25,13 +24,55 @@ _COMMANDS_MARKER: Final = "command-"
 _BLOCKS_MARKER: Final = "block-command-"
 _CLOCK_BYTES: Final = len(Winding().encode())
 _START_TIME: Final = 19  # among the fields that follow the name
+_START_BITS: Final = 40
 
 
 class _Process(NamedTuple):
     pid: int
     name: bytes
     parent: int
-    identity: bytes  # of this boot's processes
+    started: int
+
+    @property
+    def identity(self) -> bytes:
+        """Among this boot's processes, as a marker has it."""
+        return b"%d %d " % (self.pid, self.started)
+
+
+def own_id() -> str:
+    """Names this process among this boot's, as `ancestors_of` does."""
+    return _own_id(os.getpid())
+
+
+@cache
+def _own_id(pid: int) -> str:
+    return _id(pid, process.started if (process := _process(pid)) else int.from_bytes(os.urandom(_START_BITS // 8)))
+
+
+def _id(pid: int, started: int) -> str:
+    return f"{pid << _START_BITS | started:x}"
+
+
+def pid_of(id: str) -> int:
+    return int(id, 16) >> _START_BITS
+
+
+def owner_of(id: str) -> int | None:
+    """Its user, while it lives."""
+    with suppress(OSError):
+        return os.stat(f"/proc/{pid_of(id)}").st_uid
+    return None
+
+
+def ancestors_of(pid: int) -> list[str]:
+    return [_id(it.pid, it.started) for it in _lineage(pid)][1:]
+
+
+def _lineage(pid: int) -> Iterator[_Process]:
+    """It and its ancestors."""
+    while process := _process(pid):
+        yield process
+        pid = process.parent
 
 
 def marker_content(fences: str) -> bytes:
@@ -43,26 +84,10 @@ def note_program(pid: int, parents: list[ParentLease]) -> None:
     """It may replace itself with one that has no variables, and leave no ancestor that had them."""
     if (process := _process(pid)) is None:
         return
-    for marker, lease in _notes(parents):
+    for block in (it for it in parents if it.is_block and it.deadline_file):  # a command's marker takes no notes
+        marker = marker_of(Path(block.deadline_file))
         with suppress(OSError), open(os.open(marker, os.O_WRONLY | os.O_APPEND), "wb") as file:
-            file.write(process.identity + lease.encode() + b"\n")
-
-
-def noted_command(command: str, parents: list[ParentLease]) -> str:
-    """For a shell whose id the caller never learns. It notes itself, and starts again to show what it has exported."""
-    if not _has_proc():
-        return command
-    steps = ["read -r status </proc/$$/stat || exit", "IFS=' '", "set -- $status"]
-    for marker, lease in _notes(parents):
-        path = shlex.quote(str(marker))
-        steps.append(f"[ -e {path} ] && printf '%s %s %s\\n' $$ ${{{_START_TIME + 3}}} {shlex.quote(lease)} >>{path}")
-    return f"({'; '.join(steps)}) 2>/dev/null; exec /bin/sh -c -- {shlex.quote(command)} sh"
-
-
-def _notes(parents: list[ParentLease]) -> list[tuple[Path, str]]:
-    """A command's marker takes none."""
-    blocks = (it for it in parents if it.is_block and it.deadline_file)
-    return [(marker_of(Path(it.deadline_file)), encode_parents([it])) for it in blocks]
+            file.write(process.identity + encode_parents([block]).encode() + b"\n")
 
 
 def inherited_leases(leases_folder: Path | None = None) -> list[ParentLease]:
@@ -88,8 +113,8 @@ def _leases_above(pid: int, leases_folder: Path | None) -> list[ParentLease]:
         markers = list(leases_folder.glob(f"*{_COMMANDS_MARKER}*")) if leases_folder else []
     notes = [_read(it) for it in markers if it.name.startswith(_BLOCKS_MARKER)]
     inner: list[ParentLease] = []
-    while process := _process(pid):
-        inner, pid = _given_to(process, notes) + inner, process.parent
+    for process in _lineage(pid):
+        inner = _given_to(process, notes) + inner
         if (text := _kept_by(process, markers) or _started_with(process)) is not None:
             return list(dict.fromkeys(decode_parents(text) + inner))
     return inner
@@ -130,7 +155,7 @@ def _process(pid: int) -> _Process | None:
         return None
     name, _, rest = status.partition(b"(")[2].rpartition(b") ")
     fields = rest.split()
-    return _Process(pid, name, int(fields[1]), b"%d %b " % (pid, fields[_START_TIME]))
+    return _Process(pid, name, int(fields[1]), int(fields[_START_TIME]))
 
 
 def _has_proc() -> bool:

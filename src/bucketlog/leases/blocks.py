@@ -1,118 +1,173 @@
 """The blocks of Python that run under leases, and which of them the current thread or task works for."""
 
-import asyncio
-import mmap
+import itertools
 import os
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar, Token
-from typing import TYPE_CHECKING, Final, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, Protocol, runtime_checkable
 
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import LeaseLost
-from bucketlog.job_clock import current_clock
+from bucketlog.errors import DiskError, LeaseLost
+from bucketlog.job_clock import JobClock, current_clock
+from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
+from bucketlog.leases.holder_files import Hold, LatestLoss, Line, Listed, Unlisted
+from bucketlog.leases.holders_above import announce, publish
+from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
+from bucketlog.leases.releases import Release
 
 if TYPE_CHECKING:
     from bucketlog.leases.block_notes import BlockNote
 
-_LOOK_S: Final = 0.01  # a write may wait on any loop, or in a forked child
-_LONGEST_WAIT_S: Final = 120.0  # the release may need an event loop that is blocked, waiting for this very write
+Scope = tuple[object, str]  # a process and a store. The process is None, unless it is simulated or an ancestor
+
+
+@runtime_checkable
+class _Suspendable(Protocol):
+    """A job's lease, or one taken in a job."""
+
+    on_change: Callable[[], object]
+    is_suspended: bool
+    has_ended: bool
 
 
 class Block:
     """Code that runs under a lease or, with no fence, has opted out of those around it."""
 
-    def __init__(self, checkout: Checkout, fence: Fence | None, scope: object) -> None:
+    def __init__(self, checkout: Checkout, fence: Fence | None, scope: Scope) -> None:
         self.scope, self.fence = scope, fence
-        self.clock = current_clock()
+        self.clock: JobClock | None = None
         self.pid = os.getpid()
         self.is_open = True
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
-        self._ending: bytearray | mmap.mmap = bytearray(1)
-        self._ending_if_held = BlockEnding.NONE
+        self.release: Release | None = None  # set as its code ends, if the log can show how that goes
+        self.loss = 0  # its number, if it has ended as one
+        self._number, self._runner = next(_numbers), origin.get().runner
+        self._ending = self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
         self._note: BlockNote | None = None
-        self._is_settled = self._may_be_lost = False
-        self._lock = threading.RLock()
+        self._listed: Listed | None = None
+        self._is_settled = self._is_forgotten = False
 
     @property
-    def applies(self) -> bool:
-        """To its own code. A process that was forked from that may have gone on to other work."""
-        return self.pid == os.getpid() or self.binds(is_certain=False)
+    def name(self) -> str:
+        return self.fence.key.removeprefix(lease_key("")).decode() if self.fence else ""
 
     def binds(self, is_certain: bool) -> bool:
-        """Whether it fences work outside itself."""
-        return not BlockEnding(self._ending[0]).lets_go(is_certain)
+        """Whether it fences work outside itself. A forked child knows it only as its parent's."""
+        return self.pid == os.getpid() and not self._ending.lets_go(is_certain)
+
+    def begin(self) -> None:
+        """From now on it fences the unlabelled writes of this process and its descendants."""
+        self.clock = current_clock()
+        with _changing:
+            held_blocks[self] = None
+            try:
+                self._list()
+            except OSError as error:
+                self._is_settled = self._is_forgotten = True  # nothing has run under it
+                raise DiskError(f"Cannot list the lease for the programs that this one starts: {error}.") from error
+        if isinstance(self.fence, _Suspendable):
+            self.fence.on_change = self._note_change
 
     def end(self, error: BaseException | None) -> None:
         """Its work stays bound until `settle`, since only the log knows whether the lease is still held."""
         if not (self.fence and self.pid == os.getpid()):
             return
-        with self._lock:
+        with _changing:
             self.is_open = False
-            try:
-                self.fence.check()
-            except LeaseLost:
+            if self._is_lost():
                 self.settle(was_held=False)
             if not self._is_settled:
-                self._may_be_lost = isinstance(error, LeaseLost)  # unnoticed by the holder, or else another lease is
                 self._ending_if_held = BlockEnding.RETURNED if error is None else BlockEnding.RAISED
-                self._ending[0] = BlockEnding.UNDECIDED
+                self._ending = BlockEnding.UNDECIDED
                 if self._note:
                     self._note.await_ending()
+            self._note_change()
 
-    def settle(self, was_held: bool, is_confirmed: bool = True) -> None:
-        """Once the release is over, which the log may not have confirmed. Only the first call counts."""
-        was_held = was_held and (is_confirmed or not self._may_be_lost)
-        with self._lock:
+    def settle(self, was_held: bool) -> None:
+        """Once the release is over. Only the log can show that it `was_held`, and only the first call counts."""
+        with _changing:
             if self.pid == os.getpid() and not self._is_settled:
                 self._is_settled = True
-                self._ending[0] = ending = self._ending_if_held if was_held else BlockEnding.NONE
+                self._ending = self._ending_if_held if was_held else BlockEnding.NONE
                 if self._note:
-                    self._note.end(ending)
+                    self._note.end(self._ending)
+                self._note_change()
 
-    async def settled(self) -> None:
-        """Returns at once while it is open, and if its holder has died."""
-        give_up_at = self._env.now() + _LONGEST_WAIT_S
-        with suppress(OSError):
-            while self._ending[0] == BlockEnding.UNDECIDED and self._env.now() < give_up_at:
-                os.kill(self.pid, 0)
-                await asyncio.sleep(_LOOK_S)
+    @property
+    def is_releasing(self) -> bool:
+        return self._ending is BlockEnding.UNDECIDED
+
+    def forget_if_lost(self) -> None:
+        """It goes on fencing the process only until its code ends."""
+        self._is_forgotten |= self._hold() is Hold.LOST or (self._hold() is Hold.HELD and self._is_lost())
 
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
         """For another process. Empty once it binds no more."""
         from bucketlog.leases.block_notes import BlockNote, Stamped
 
-        with self._lock:
+        with _changing:
             if not (self.fence and self.binds(is_certain)):
                 return []
-            name, generation = self.fence.key.removeprefix(lease_key("")).decode(), self.fence.generation
             if not (self._note or self._is_settled) and isinstance(self.fence, Stamped):
                 with suppress(OSError):
                     self._note = BlockNote(self._folder, self.fence, self._env)
                     if not self.is_open:
                         self._note.await_ending()
             path, ending_at = (str(self._note.path), self._note.ending_at) if self._note else ("", None)
-            return [ParentLease(self.store_id, name, generation, path, True, ending_at, is_certain)]
+            parent = ParentLease(self.store_id, self.name, self.fence.generation, path, True, ending_at, True, own_id())
+            return [parent if is_certain else parent.as_likely()]
 
-    def share_ending(self) -> None:
-        """Before a fork."""
-        with self._lock:
-            if not self._is_settled and isinstance(self._ending, bytearray):
-                shared = mmap.mmap(-1, 1)
-                shared[0] = self._ending[0]
-                self._ending = shared
-
-    def note_fork(self, fence: Fence | None) -> None:
-        """In the child."""
-        self.fence, self.clock, self._lock = fence, None, threading.RLock()
+    def disown(self) -> None:
+        """In a forked child."""
         if self._note:
             self._note.disown()
+
+    def _is_lost(self) -> bool:
+        try:
+            if self.fence:
+                self.fence.check()
+        except LeaseLost:
+            return True
+        return False
+
+    def _hold(self) -> Hold:
+        if self._is_settled:
+            return Hold.LOST
+        if not self.is_open:
+            return Hold.RELEASING
+        if isinstance(self.fence, _Suspendable):
+            return Hold.LOST if self.fence.has_ended else Hold.SUSPENDED if self.fence.is_suspended else Hold.HELD
+        return Hold.HELD
+
+    def _note_change(self) -> None:
+        """If the file cannot be written, descendants go on taking the lease for held, which only refuses more."""
+        with _changing, suppress(OSError):
+            if self not in held_blocks:
+                return
+            if self.is_open or not self._is_settled:
+                return self._list()
+            is_loss = self.binds(is_certain=False) and not self._is_forgotten
+            if is_loss:  # first, so that a write finds either the block or its loss
+                self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._runner)
+            del held_blocks[self]
+            with suppress(OSError):
+                if is_loss:
+                    _publish(self.scope, LatestLoss(self.store_id, self.name, self.loss))
+            _publish(self.scope, Unlisted(self._number))
+
+    def _list(self) -> None:
+        generation = self.fence.generation if self.fence else 0
+        listed = Listed(self._number, self.store_id, self.name, generation, self._hold(), self.release)
+        if listed != self._listed:
+            _publish(self.scope, listed)
+            self._listed = listed
 
 
 class Origin(NamedTuple):
@@ -123,12 +178,54 @@ class Origin(NamedTuple):
     parents: tuple[ParentLease, ...] = ()  # another process's blocks handed it to a pool
     starts_worker: bool = False  # a pool is starting one, which will do anyone's work
     opted_out: frozenset[str] = frozenset()  # the stores on which another process handed it over in `unfenced`
+    shared_on: frozenset[str] = frozenset()  # the stores on which this thread was started in `unfenced`
+    heard: Mapping[Scope, int] = {}  # how many of the first losses it is clear of
+    runner: object = None  # the call of `work` that it is a part of
 
 
 entered: ContextVar[tuple[Block, ...]] = ContextVar("bucketlog_fences", default=())
 origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  # noqa: B039
-open_blocks: dict[Block, None] = {}
-worked_for: list[ParentLease] = []  # in a pool's worker, the leases of the work in hand
+held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
+losses: dict[Scope, Losses] = {}
+
+_numbers = itertools.count()
+_changing = threading.RLock()
+
+
+def _publish(scope: Scope, line: Line) -> None:
+    if scope[0] is None:
+        announce()
+        publish(line)
+
+
+def forget_losses(scope: Scope) -> None:
+    with _changing:
+        for block in held_blocks:
+            if block.scope == scope:
+                block.forget_if_lost()
+        if (lost := losses.get(scope)) and lost.forgotten < lost.count:
+            try:
+                _publish(scope, LatestLoss(scope[1], "", 0))
+            except OSError as error:
+                raise DiskError(f"Cannot tell the programs that this one has started: {error}.") from error
+            lost.forgotten = lost.count
+
+
+def hear_of(scope: Scope, after: int, through: int) -> None:
+    """The caller has been told of those losses. That clears it only if it is clear of the earlier ones."""
+    came_from = origin.get()
+    if after <= max(came_from.heard.get(scope, 0), losses[scope].forgotten) < through:
+        origin.set(came_from._replace(heard={**came_from.heard, scope: through}))
+
+
+def heard_by_caller() -> dict[Scope, int]:
+    """For work that it starts. Code in a block is no part of the work under any lease that was lost before."""
+    scopes = [*(block.scope for block in own_blocks()), *((None, it.store_id) for it in origin.get().parents)]
+    return {**origin.get().heard, **all_losses(filter(is_labelled, scopes))}
+
+
+def all_losses(scopes: Iterable[Scope]) -> dict[Scope, int]:
+    return {scope: losses[scope].count for scope in scopes if scope in losses}
 
 
 def entered_blocks() -> list[Block]:
@@ -138,7 +235,7 @@ def entered_blocks() -> list[Block]:
             with suppress(ValueError, RuntimeError):  # only the context that entered can, so the block's tasks stay in
                 entered.reset(block.dropped_entry)
                 entered.set(blocks := tuple(other for other in blocks if other is not block))
-    return [block for block in blocks if block.applies]
+    return [block for block in blocks if block.pid == os.getpid()]
 
 
 def own_blocks() -> list[Block]:
@@ -149,22 +246,29 @@ def own_blocks() -> list[Block]:
 
 def possible_blocks() -> list[Block]:
     """Those that it may work for, on the stores where it has none of its own."""
-    claimed, stores = {block.scope for block in own_blocks()}, {parent.store_id for parent in origin.get().parents}
-    blocks = dict.fromkeys([*origin.get().likely, *open_blocks.copy()])
-    return [it for it in blocks if it.scope not in claimed and it.store_id not in stores and it.binds(is_certain=False)]
+    return _unclaimed(dict.fromkeys([*origin.get().likely, *held_blocks.copy()]))
 
 
 def likely_blocks() -> list[Block]:
     """Of the possible ones, those that started its thread."""
-    likely = origin.get().likely
-    return [block for block in possible_blocks() if block in likely] if likely else []
+    return _unclaimed(origin.get().likely)
 
 
-def blocks_as_parents(borrowed: Iterable[Block] = ()) -> list[ParentLease]:
-    """For a process that the caller starts: its own, and those `borrowed`."""
+def _unclaimed(blocks: Iterable[Block]) -> list[Block]:
+    return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
+
+
+def is_labelled(scope: Scope) -> bool:
+    """Whether the caller's work on that store is known to be that of certain blocks, or of none."""
+    handed = (it for it in origin.get().parents if it.holder and it.store_id == scope[1])
+    return any(block.scope == scope for block in own_blocks()) or any(it.binds() for it in handed)
+
+
+def blocks_as_parents() -> list[ParentLease]:
+    """For a process that the caller starts."""
     own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
-    handed = without_opted_out(origin.get().parents)
-    return [*handed, *own, *(it for block in borrowed for it in block.as_parent(is_certain=False))]
+    likely = [parent for block in likely_blocks() for parent in block.as_parent(is_certain=False)]
+    return [*without_opted_out(origin.get().parents), *own, *likely]
 
 
 def without_opted_out(parents: Iterable[ParentLease]) -> list[ParentLease]:
@@ -174,7 +278,8 @@ def without_opted_out(parents: Iterable[ParentLease]) -> list[ParentLease]:
 
 def inherited_in_force(inherited: Iterable[ParentLease]) -> list[ParentLease]:
     """A pool's worker has its maker's, whoever its work comes from."""
-    return _without_blocks_on(opted_out_stores(), inherited)
+    shared_on, in_force = origin.get().shared_on, _without_blocks_on(opted_out_stores(), inherited)
+    return [it.as_likely() if it.is_block and it.store_id in shared_on else it for it in in_force]
 
 
 def opted_out_stores() -> frozenset[str]:
@@ -194,3 +299,16 @@ def not_opted_out(blocks: list[Block]) -> list[Block]:
     for block in blocks:
         kept = [*kept, block] if block.fence else [other for other in kept if other.scope != block.scope]
     return kept
+
+
+def _in_forked_child() -> None:
+    global _changing
+    _changing = threading.RLock()
+    for block in held_blocks:
+        block.disown()
+    held_blocks.clear()
+    for lost in losses.values():
+        lost.forgotten = lost.count
+
+
+os.register_at_fork(after_in_child=_in_forked_child)

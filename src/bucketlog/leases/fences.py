@@ -1,49 +1,61 @@
 """The leases that a write is made under without its asking: those of blocks of Python, and of parent processes.
 
-A write from inside a block, or from work that it handed to a pool, is that block's. Any other write of the process may
-be any block's, so it borrows the fences of all that are open on its store, and of those that started its thread.
+A write from inside a block, or from work that it handed to a pool or a program, is labelled as that block's. Any other
+write may be any block's. So it is made under every lease that this process and its ancestors hold on its store, and is
+refused once one is lost. Labels only narrow that, so work that has missed its label is refused more, never less.
 """
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
-from bucketlog.errors import LeaseLost
+from bucketlog.errors import LeaseHeld, LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.ancestry import inherited_leases
 from bucketlog.leases.blocks import (
     Block,
-    blocks_as_parents,
+    Scope,
     entered,
     entered_blocks,
+    forget_losses,
+    hear_of,
+    held_blocks,
     inherited_in_force,
-    likely_blocks,
+    is_labelled,
+    losses,
     not_opted_out,
-    open_blocks,
     origin,
     own_blocks,
     possible_blocks,
     without_opted_out,
-    worked_for,
 )
-from bucketlog.leases.grants import lease_key
+from bucketlog.leases.grants import describe, lease_key
+from bucketlog.leases.holders_above import HoldersFence, Refusal, holders_fences
+from bucketlog.leases.labels import callers_holders, for_own_writes
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
+from bucketlog.leases.releases import Release, ReleaseWait
 
 
 class _Borrowed(BorrowedFence):
-    def __init__(self, block: Block, fence: Fence, is_certain: bool) -> None:
+    def __init__(self, checkout: Checkout, block: Block, fence: Fence, is_certain: bool) -> None:
+        self._checkout = checkout
         self.scope, self.clock = block.scope, block.clock
         self.key, self._is_certain = fence.key, is_certain
         self._fence: Fence | None = fence
-        self._block, self._is_checked = block, False
+        self.block, self._is_checked = block, False
         self.is_waiting = False  # for the block's release, which must not wait for it in turn
 
     @property
     def generation(self) -> int:
         return self._fence.generation if self._fence else 0
+
+    @property
+    def _release(self) -> Release | None:
+        """One that is under way, and lets this write go however the block's code ended."""
+        return self.block.release if self.block.is_releasing and not self._is_certain else None
 
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
@@ -54,6 +66,8 @@ class _Borrowed(BorrowedFence):
             if self._fence:
                 self._fence.check()
         except LeaseLost as error:
+            if (release := self._release) and release.is_in_time(self._checkout.env):
+                return  # the grant judges it until the release lands
             raise LeaseLost(f"{error} If this write is no part of that work, make it in `db.unfenced()`.") from None
 
     async def goes_on_after(self, generation: int) -> bool:
@@ -62,16 +76,18 @@ class _Borrowed(BorrowedFence):
             return False
         if await self._fence.goes_on_after(generation):
             return True
+        wait, is_released = ReleaseWait(self._checkout), False
         self.is_waiting = True
         try:
-            await self._block.settled()
+            while self.block.is_releasing and not (is_released or wait.is_over):
+                is_released = await wait.finds(self._release)
         finally:
             self.is_waiting = False
-        self._drop_if_let_go()
+        self._drop_if_let_go(is_released)
         return self._fence is None
 
-    def _drop_if_let_go(self) -> None:
-        if not self._block.binds(self._is_certain):
+    def _drop_if_let_go(self, is_released: bool = False) -> None:
+        if is_released or not self.block.binds(self._is_certain):
             self._fence, self.key = None, lease_key("")
 
 
@@ -89,9 +105,7 @@ class PlainFence(NamedTuple):
 @contextmanager
 def unfenced(checkout: Checkout) -> Iterator[None]:
     """Takes this thread's or task's writes to the store, and the work that it starts, out of every block."""
-    with suppress(LeaseLost):  # a write reports it
-        if any(parent.is_block for parent in parent_leases(checkout)):
-            _wrap_standard_library()
+    _wrap_standard_library()
     with inside(new_block(checkout, None)):
         yield
 
@@ -102,14 +116,14 @@ def new_block(checkout: Checkout, fence: Fence | None) -> Block:
 
 @contextmanager
 def inside(block: Block) -> Iterator[None]:
-    """Fences this thread's or task's writes to the store, and the process's unclaimed ones. `settle` it afterwards."""
+    """Fences this thread's or task's writes to the store, and the process's unlabelled ones. `settle` it afterwards."""
     if block.fence:
         _wrap_standard_library()
     entry = None
     try:
         entry = entered.set((*entered.get(), block))
         if block.fence:
-            open_blocks[block] = None
+            block.begin()
         yield
     except BaseException as error:
         block.end(error)
@@ -120,7 +134,30 @@ def inside(block: Block) -> Iterator[None]:
         block.end(None)
     finally:  # blocks need not end in the order that they began
         entered.set(tuple(other for other in entered.get() if other is not block))
-        open_blocks.pop(block, None)
+
+
+def forget_lost_leases(checkout: Checkout) -> None:
+    forget_losses(_scope(checkout))
+
+
+def note_left(block: Block) -> None:
+    """The caller has seen how it ended, unless it only happened to close a generator that was dropped in it."""
+    if block.loss and not block.dropped_entry:
+        hear_of(block.scope, block.loss - 1, block.loss)
+
+
+@contextmanager
+def running_jobs() -> Iterator[None]:
+    """Around a runner. Its report tells the caller how the jobs ended, so their losses do not refuse the caller."""
+    outer = origin.get().runner
+    origin.set(origin.get()._replace(runner=(runner := outer or object())))
+    try:
+        yield
+    finally:
+        origin.set(origin.get()._replace(runner=outer))
+        for scope, lost in losses.copy().items():
+            if lost.runner is runner:
+                hear_of(scope, lost.before_runner, lost.count)
 
 
 def _wrap_standard_library() -> None:
@@ -131,19 +168,14 @@ def _wrap_standard_library() -> None:
 
 def borrowing_no_fence(checkout: Checkout) -> AbstractContextManager[None]:
     """For code that is known to work for no block but those that it is in."""
-    scope = _scope(checkout)
-    return nullcontext() if any(block.scope == scope for block in own_blocks()) else unfenced(checkout)
+    return nullcontext() if is_labelled(_scope(checkout)) else inside(new_block(checkout, None))
 
 
 def own_fences(checkout: Checkout) -> list[Fence]:
     """Those that the caller is known to run under for as long as it runs."""
-    fences: list[Fence] = []
-    for block in _entered_blocks(checkout):
-        if isinstance(block.fence, PlainFence):  # the block is another process's, and may let this one go
-            fences.append(_Borrowed(block, block.fence, is_certain=False))
-        else:
-            fences = [*fences, block.fence] if block.fence else []
-    return [*inherited_fences(checkout), *fences]
+    parents = parent_leases(checkout)
+    blocks = [block.fence for block in not_opted_out(_entered_blocks(checkout)) if block.fence]
+    return [*inherited_fences(checkout, parents), *_holders_fences(checkout, parents), *blocks]
 
 
 def known_fences(checkout: Checkout) -> list[Fence]:
@@ -159,22 +191,39 @@ def entered_fences() -> list[Fence]:
 
 def ambient_fences(checkout: Checkout) -> list[Fence]:
     """For a user's write that names no lease."""
-    if _entered_blocks(checkout):
+    if is_labelled(scope := _scope(checkout)):
         return known_fences(checkout)
-    in_hand = without_opted_out(it.as_likely() for it in worked_for.copy() if it not in origin.get().parents)
-    borrowed = _borrowed(checkout, possible_blocks(), is_certain=False)
-    return [*known_fences(checkout), *inherited_fences(checkout, in_hand), *borrowed]
+    borrowed = _borrowed(checkout, possible_blocks(), is_certain=False)  # before the losses, which they may join
+    if scope in losses and (refusal := losses[scope].refusal(origin.get().heard.get(scope, 0))):
+        return [Refusal(refusal)]
+    return [*known_fences(checkout), *borrowed]
+
+
+def require_not_under(fences: list[Fence], name: str) -> None:
+    """Before a wait for that lease, which would never end. Work that may outlive a block does wait."""
+    for fence in fences:
+        if isinstance(fence, HoldersFence) or (isinstance(fence, _Borrowed) and fence.block.is_releasing):
+            continue
+        fence.check()
+        if fence.key == lease_key(name) and not (isinstance(fence, InheritedFence) and fence.is_block):
+            raise LeaseHeld(f"This command already runs under {describe(name)}, and would wait for itself.")
+
+
+def _holders_fences(checkout: Checkout, parents: list[ParentLease]) -> list[Fence]:
+    is_simulated = checkout.env.process is not None
+    return [] if is_simulated else holders_fences(checkout, callers_holders(), parents)
 
 
 def _borrowed(checkout: Checkout, blocks: list[Block], is_certain: bool) -> list[Fence]:
-    return [_Borrowed(it, it.fence, is_certain) for it in blocks if it.fence and it.scope == _scope(checkout)]
+    scope = _scope(checkout)
+    return [_Borrowed(checkout, it, it.fence, is_certain) for it in blocks if it.fence and it.scope == scope]
 
 
 def borrowed_clock() -> JobClock | None:
     """For a thread that may be any job's, as a pool's is, whichever store it calls."""
-    if not open_blocks or current_clock() or any(block.fence is None for block in own_blocks()):
+    if not held_blocks or current_clock() or any(block.fence is None for block in own_blocks()):
         return None
-    return slowest(block.clock for block in open_blocks.copy())
+    return slowest(block.clock for block in held_blocks.copy() if block.is_open)
 
 
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
@@ -191,8 +240,8 @@ def borrowers(checkout: Checkout, key: bytes) -> set[object]:
     }
 
 
-def _scope(checkout: Checkout) -> object:
-    return checkout.env.process, checkout.store_id
+def _scope(checkout: Checkout) -> Scope:
+    return checkout.env.process, checkout.store_id.hex()
 
 
 def _entered_blocks(checkout: Checkout) -> list[Block]:
@@ -202,7 +251,8 @@ def _entered_blocks(checkout: Checkout) -> list[Block]:
 
 def parent_leases(checkout: Checkout) -> list[ParentLease]:
     """Outermost first."""
-    return [*inherited_in_force(inherited_leases(leases_folder(checkout))), *without_opted_out(origin.get().parents)]
+    inherited = inherited_in_force(for_own_writes(inherited_leases(leases_folder(checkout))))
+    return [*inherited, *without_opted_out(origin.get().parents)]
 
 
 def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:
@@ -214,25 +264,4 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
     ]
 
 
-def _before_fork() -> None:
-    blocks_as_parents(likely_blocks())  # only this process can keep the deadline files for the child's programs
-    for block in [*open_blocks.copy(), *_working_for()]:
-        block.share_ending()
-
-
-def _in_forked_child() -> None:
-    """It belongs to the blocks that forked it, or else may to any. No renewal shows here, so the log alone judges."""
-    own = own_blocks()
-    borrowing_writes.clear()
-    worked_for.clear()
-    for block in dict.fromkeys([*open_blocks, *_working_for()]):
-        block.note_fork(block.fence and PlainFence(block.fence.key, block.fence.generation))
-        if origin.get().starts_worker or (block not in own and any(other.scope == block.scope for other in own)):
-            open_blocks.pop(block, None)
-
-
-def _working_for() -> list[Block]:
-    return [*origin.get().certain, *origin.get().likely, *entered.get()]
-
-
-os.register_at_fork(before=_before_fork, after_in_child=_in_forked_child)
+os.register_at_fork(after_in_child=borrowing_writes.clear)

@@ -1,11 +1,10 @@
-"""Has work keep the leases that it started under when it goes to a pool, a thread or another process.
+"""Labels work with the blocks that it is for, when it goes to a pool, a thread or another process.
 
 Python carries no context across those, and offers no hook, so this wraps the standard library's ways of starting them.
-That happens when the process first takes a lease. The wrappers pass on nothing but leases.
+That happens when the process takes a lease. The wrappers pass on nothing but labels. Work that gets past them is under
+all of the process's leases, so they leave alone whatever a test or a tracer has put in a method's place.
 """
 
-import gc
-import inspect
 import os
 import sys
 import threading
@@ -13,105 +12,61 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context
 from functools import partial
-from types import CodeType, FunctionType
 from typing import Any, Final
 
-from bucketlog.errors import LeaseLost
-from bucketlog.leases.ancestry import note_program
+from msgspec.structs import replace
+
+from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.blocks import (
     Origin,
+    Scope,
+    all_losses,
     blocks_as_parents,
     entered,
+    heard_by_caller,
     likely_blocks,
     not_opted_out,
     opted_out_stores,
     origin,
     own_blocks,
-    possible_blocks,
     without_opted_out,
-    worked_for,
 )
-from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
-from bucketlog.leases.programs import Function, is_mock, leases_to_give, wrap_starters, wrapped
+from bucketlog.leases.labels import Label, for_another_process, label_for_program
+from bucketlog.leases.programs import wrap_starters
+from bucketlog.leases.wrapping import Function, wrap_method
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
-
-_wrapped: set[tuple[object, str]] = set()
-_wrapping = threading.RLock()
+_JOBLIBS_POOL: Final = "joblib.externals.loky.process_executor"  # it keeps its workers from one block to the next
 
 
 def wrap_standard_library() -> None:
-    """It loads the modules of pools, since a block may be the first to use one."""
+    """For every block, since a mock that has ended puts the original back.
+
+    It loads the modules of pools, since a block may be the first to use one.
+    """
     import multiprocessing.pool
     import multiprocessing.process
     from concurrent.futures import Future
 
-    _wrap(threading.Thread, "start", _start_thread)
+    wrap_method(threading.Thread, "start", _start_thread)
     with suppress(RuntimeError):  # once the main thread has ended, they can be neither loaded nor used
         from concurrent.futures.process import ProcessPoolExecutor
         from concurrent.futures.thread import ThreadPoolExecutor
 
         for executor in ThreadPoolExecutor, ProcessPoolExecutor:
-            _wrap(executor, "__init__", partial(_make_pool, 2))
-            _wrap(executor, "submit", _submit)
-    _wrap(Future, "add_done_callback", _add_callback)
-    _wrap(multiprocessing.pool.Pool, "__init__", partial(_make_pool, 1))
+            wrap_method(executor, "__init__", partial(_make_pool, 2))
+            wrap_method(executor, "submit", _submit)
+    wrap_method(getattr(sys.modules.get(_JOBLIBS_POOL), "ProcessPoolExecutor", None), "submit", _submit)
+    wrap_method(Future, "add_done_callback", _add_callback)
+    wrap_method(multiprocessing.pool.Pool, "__init__", partial(_make_pool, 1))
     for method in _POOL_METHODS:
         submit: Function = _submit_with_callbacks if method.endswith("_async") else _submit
         if "map" in method:
             submit = partial(_map, _drawn_later if method.startswith("imap") else _drawn_now, submit)
-        _wrap(multiprocessing.pool.Pool, method, submit)
-    _wrap(multiprocessing.process.BaseProcess, "start", _start_process)
-    with _wrapping:
-        wrap_starters()
-
-
-def _wrap(owner: type, name: str, wrapper: Function) -> None:
-    """For every block, since a mock that has ended puts the original back."""
-    with _wrapping:
-        if not isinstance(owner, type) or is_mock(method := getattr(owner, name)):
-            return
-        inner = inspect.unwrap(method, stop=_is_wrapped_in_place)  # under any tracers
-        if _is_original(owner, name, inner):
-            _wrap_in_place(inner, wrapper)
-        elif (owner, name) not in _wrapped:  # a tracer that does not say what it wraps, or a replacement
-            setattr(owner, name, wrapped(method, wrapper))
-            # That misses a tracer that was looked up earlier. What it calls has the module's globals.
-            module = sys.modules.get(owner.__module__)  # a plug-in may not be there
-            for hidden in gc.get_referrers(vars(module)) if module else ():
-                if _is_original(owner, name, hidden):
-                    _wrap_in_place(hidden, wrapper)
-        _wrapped.add((owner, name))
-
-
-def _is_original(owner: type, name: str, function: object) -> bool:
-    code = _code_of(function)
-    return code is not None and code.co_qualname == f"{owner.__name__}.{name}" and not code.co_freevars
-
-
-def _code_of(function: object) -> CodeType | None:
-    return function.__code__ if type(function) is FunctionType else None
-
-
-def _wrap_in_place(method: Any, wrapper: Function) -> None:
-    """A bound method that was looked up earlier keeps the function, so the function itself must change."""
-    original = FunctionType(method.__code__, method.__globals__, argdefs=method.__defaults__)
-    original.__kwdefaults__ = method.__kwdefaults__
-    method.__wrapped__ = original  # for its signature
-    code = _call_wrapper.__code__
-    constants = (partial(wrapper, original) if it == "the wrapper" else it for it in code.co_consts)
-    method.__code__ = code.replace(co_consts=tuple(constants))
-
-
-def _call_wrapper(*args: Any, **kwargs: Any) -> Any:
-    """It runs with another module's globals, and a tracer would pass on a parameter. So it is given a constant."""
-    wrapper: Any = "the wrapper"
-    return wrapper(*args, **kwargs)
-
-
-def _is_wrapped_in_place(function: object) -> bool:
-    return (code := _code_of(function)) is not None and code.co_qualname == _call_wrapper.__qualname__
+        wrap_method(multiprocessing.pool.Pool, method, submit)
+    wrap_method(multiprocessing.process.BaseProcess, "start", _start_process)
+    wrap_starters()
 
 
 def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any) -> Any:
@@ -126,29 +81,19 @@ def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any
         entered.set(before[1])
 
 
-def _run_in_worker(
-    parents: list[ParentLease], opted_out: frozenset[str], function: Function, /, *args: Any, **kwargs: Any
-) -> Any:
-    worked_for[:] = parents  # a thread that earlier work started may be given a part of this
-    try:
-        return _run_for(Origin(parents=tuple(parents), opted_out=opted_out), function, *args, **kwargs)
-    finally:
-        worked_for.clear()
-
-
 class _Arriving:
-    """Leases for a worker. They are unpickled before its work, which may be `os.system` itself."""
+    """A label for a worker. It is unpickled before its work, which may be `os.system` itself."""
 
-    def __init__(self, parents: list[ParentLease]) -> None:
-        self._parents = parents
+    def __init__(self, came_from: Origin) -> None:
+        self._came_from = came_from
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _arrive, (self._parents,)
+        return _arrive, (self._came_from,)
 
 
-def _arrive(parents: list[ParentLease]) -> list[ParentLease]:
+def _arrive(came_from: Origin) -> Origin:
     wrap_standard_library()  # this process may have taken no lease
-    return parents
+    return came_from
 
 
 class _Work:
@@ -162,7 +107,7 @@ class _Work:
         return _run_for(self._origin, self._function, *args, **kwargs)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _for_worker(self._function, self._origin, possible_blocks)
+        return _for_worker(self._function, _run_for(self._origin, _origin_in_worker))
 
 
 class _Initializer:
@@ -171,22 +116,39 @@ class _Initializer:
     A later worker is started for other work, which a refusal would break along with the pool.
     """
 
-    def __init__(self, function: Function, maker: Origin) -> None:
-        self._function, self._maker = function, maker
+    def __init__(self, function: Function, maker: Origin, has_processes: bool) -> None:
+        self._function, self._maker, self._own, self._holder = function, maker, own_blocks(), own_id()
+        # A worker that is forked cannot ask for these. It runs this before anyone else's work, so they are a label.
+        self._leases = [
+            (block, replace(parent, holder=self._holder if block in self._own else ""))
+            for block in (maker.likely if has_processes else ())
+            for parent in block.as_parent(is_certain=False)
+        ]
 
     def __call__(self, /, *args: Any) -> Any:
-        return _run_for(self._origin(), self._function, *args)
+        if own_id() != self._holder:
+            return _run_for(self._origin_in_process(), self._function, *args)
+        likely = tuple(block for block in self._maker.likely if block.is_open)
+        return _run_for(self._maker._replace(likely=likely, heard=self._heard()), self._function, *args)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _for_worker(self._function, self._origin(), likely_blocks)
+        return _for_worker(self._function, self._origin_in_process())
 
-    def _origin(self) -> Origin:
-        return self._maker._replace(likely=tuple(block for block in self._maker.likely if block.is_open))
+    def _origin_in_process(self) -> Origin:
+        parents = (*self._maker.parents, *(parent for block, parent in self._leases if block.is_open))
+        return Origin(parents=parents, heard=for_another_process(self._heard(), self._holder))
+
+    def _heard(self) -> dict[Scope, int]:
+        return {**self._maker.heard, **all_losses(block.scope for block in self._own)}
 
 
-def _for_worker(function: Function, came_from: Origin, borrowed: Function) -> tuple[Any, ...]:
-    parents, opted_out = _run_for(came_from, lambda: (blocks_as_parents(borrowed()), opted_out_stores()))
-    return partial, (_run_in_worker, _Arriving(parents), opted_out, function) if parents or opted_out else (function,)
+def _origin_in_worker() -> Origin:
+    heard = for_another_process(heard_by_caller(), own_id())
+    return Origin(parents=tuple(blocks_as_parents()), opted_out=opted_out_stores(), heard=heard)
+
+
+def _for_worker(function: Function, came_from: Origin) -> tuple[Any, ...]:
+    return partial, (_run_for, _Arriving(came_from), function) if came_from != Origin() else (function,)
 
 
 def _has_subinterpreters(pool: object) -> bool:
@@ -206,7 +168,7 @@ def _submit(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> A
 
 def _map(draw: Function, submit: Function, original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
     """The iterable may be a generator, whose code is the caller's."""
-    if own_blocks() or likely_blocks() or origin.get().parents:
+    if _is_labelled():
         if len(args) > 1:
             args = args[0], draw(args[1]), *args[2:]
         elif "iterable" in kwargs:
@@ -233,7 +195,7 @@ def _drawn_later(iterable: Iterable[Any]) -> Iterator[Any]:
 
 
 def _as_callback(function: Any) -> Any:
-    return _Work(function) if callable(function) and (own_blocks() or origin.get().parents) else function
+    return _Work(function) if callable(function) and _is_labelled() else function
 
 
 def _submit_with_callbacks(original: Function, pool: object, /, *args: Any, **kwargs: Any) -> Any:
@@ -247,11 +209,13 @@ def _add_callback(original: Function, future: object, fn: Function) -> None:
 
 def _make_pool(initializer_at: int, original: Function, pool: object, /, *args: Any, **kwargs: Any) -> None:
     maker = _shared_origin()
-    if (maker.likely or maker.parents) and not _has_subinterpreters(pool):
+    if maker != Origin() and not _has_subinterpreters(pool):
+        has_processes = not isinstance(pool, _thread_pools())
         if callable(kwargs.get("initializer")):
-            kwargs["initializer"] = _Initializer(kwargs["initializer"], maker)
+            kwargs["initializer"] = _Initializer(kwargs["initializer"], maker, has_processes)
         elif len(args) > initializer_at and callable(args[initializer_at]):
-            args = *args[:initializer_at], _Initializer(args[initializer_at], maker), *args[initializer_at + 1 :]
+            initializer = _Initializer(args[initializer_at], maker, has_processes)
+            args = *args[:initializer_at], initializer, *args[initializer_at + 1 :]
     token = origin.set(origin.get()._replace(starts_worker=True))
     try:
         original(pool, *args, **kwargs)
@@ -259,20 +223,37 @@ def _make_pool(initializer_at: int, original: Function, pool: object, /, *args: 
         origin.reset(token)
 
 
+def _thread_pools() -> tuple[type, ...]:
+    from concurrent.futures import ThreadPoolExecutor
+    from multiprocessing.pool import ThreadPool
+
+    return ThreadPoolExecutor, ThreadPool
+
+
+def _is_labelled() -> bool:
+    return _certain_origin() != Origin(starts_worker=origin.get().starts_worker)
+
+
 def _certain_origin() -> Origin:
     """For one piece of the caller's work."""
-    return origin.get()._replace(certain=tuple(own_blocks()))
+    return origin.get()._replace(certain=tuple(own_blocks()), heard=heard_by_caller())
 
 
 def _shared_origin() -> Origin:
     """For something that the caller starts, and that may go on to do anyone's work."""
-    parents = tuple(parent.as_likely() for parent in without_opted_out(origin.get().parents))
-    return Origin(likely=(*likely_blocks(), *not_opted_out(own_blocks())), parents=parents)
+    came_from = origin.get()
+    return Origin(
+        likely=(*likely_blocks(), *not_opted_out(own_blocks())),
+        parents=tuple(parent.as_likely() for parent in without_opted_out(came_from.parents)),
+        shared_on=came_from.shared_on | opted_out_stores(),
+        heard=heard_by_caller(),
+        runner=came_from.runner,
+    )
 
 
 def _start_thread(original: Function, thread: threading.Thread) -> None:
     came_from = _shared_origin()
-    if (came_from.likely or came_from.parents) and thread.ident is None and not origin.get().starts_worker:
+    if came_from != Origin() and thread.ident is None and not origin.get().starts_worker:
         run = thread.run
 
         def run_for_blocks() -> None:
@@ -290,26 +271,14 @@ class _Inheritance:
     """A process that is spawned, and not forked, takes on the leases as it unpickles this."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        leases = None if origin.get().starts_worker else leases_to_give()
-        return (tuple, ()) if leases is None else (_inherit, (encode_parents(leases),))
+        return (_inherit, (label,)) if (label := label_for_program(os.environ)) else (tuple, ())
 
 
-def _inherit(fences: str) -> None:
-    os.environ[FENCES_VARIABLE] = fences
-    with suppress(LeaseLost):  # a write reports it
-        note_program(os.getpid(), decode_parents(fences))
-    wrap_standard_library()  # a program that it starts without the variable may outlive it, or use another checkout
+def _inherit(label: Label) -> None:
+    label.take_on()
+    wrap_standard_library()  # a program that it starts without the variables may outlive it, or use another checkout
 
 
 def _start_process(original: Function, process: Any) -> None:
     process._bucketlog_leases = _Inheritance()
     original(process)
-
-
-def _in_forked_child() -> None:
-    global _wrapping
-    _wrapping = threading.RLock()
-    origin.set(origin.get()._replace(starts_worker=False))  # this is that worker, and may take leases of its own
-
-
-os.register_at_fork(after_in_child=_in_forked_child)

@@ -25,6 +25,9 @@ class Stamp(Struct, frozen=True):
         """How far the wall clock has jumped ahead since. In some virtual machines nothing else shows a sleep."""
         return 0.0 if self.booted_at is None else max(0.0, wall_time - now - self.booted_at)
 
+    def has_time(self, now: float, wall_time: float) -> bool:
+        return now + self.slept_s(now, wall_time) < self.deadline
+
 
 def marker_of(deadline_file: Path) -> Path:
     """The file that the command's keeper holds a lock on."""

@@ -36,9 +36,15 @@ class ParentLease(Struct, frozen=True, omit_defaults=True):
     is_block: bool = False  # of Python, whose programs may outlive it
     ending_at: int | None = None  # the place of a block's ending. 0.2.0 keeps none, and removes its file to let go
     is_certain: bool = True  # otherwise the work may be anyone's, and an exception lets it go too
+    holder: str = ""  # a process whose other leases on that store do not apply while this one does
 
     def as_likely(self) -> "ParentLease":
-        return replace(self, is_certain=False)
+        return replace(self, is_certain=False, holder="")
+
+    def binds(self) -> bool:
+        if self.ending_at is None:
+            return True
+        return not read_ending(Path(self.deadline_file), self.ending_at).lets_go(self.is_certain)
 
 
 def require_text_path(folder: Path) -> None:
@@ -136,7 +142,7 @@ class InheritedFence:
         is_resumed = stamp.can_resume and stamp.generation > parent.generation
         if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):
             raise self._lost("its deadline file is from another boot or grant")
-        has_time = now + stamp.slept_s(now, wall_time) < stamp.deadline
+        has_time = stamp.has_time(now, wall_time)
         if not has_time and not stamp.can_resume:
             self._read_ending()  # which is written before the last stamp
             if self._is_let_go:

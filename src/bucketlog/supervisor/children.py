@@ -19,11 +19,13 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import BOOT_VARIABLE, Environment, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.job_clock import CLOCK_VARIABLE, Winding
-from bucketlog.leases.ancestry import marker_content
+from bucketlog.leases.ancestry import marker_content, own_id
 from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.fences import inherited_fences, parent_leases
 from bucketlog.leases.grants import TOO_LATE, lease_lost
 from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holders_above import HOLDERS_VARIABLE, encode_holders
+from bucketlog.leases.labels import holders_for_program
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note, write_note
 from bucketlog.leases.parents import FENCES_VARIABLE, InheritedFence, ParentLease, encode_parents
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
@@ -180,10 +182,12 @@ class _Supervisor:
         """A lock inside a job leaves its command on the job's clock."""
         has_clock = isinstance(self._holding, Tenure) and not foreground
         lease = _latest_lease(self._holding)
-        own = ParentLease(self._checkout.store_id.hex(), lease.name, lease.generation, str(self._path))
+        store_id = self._checkout.store_id.hex()
+        own = ParentLease(store_id, lease.name, lease.generation, str(self._path), holder=own_id())
         return {
             "BUCKETLOG_GENERATION": str(lease.generation),
             FENCES_VARIABLE: encode_parents([*parent_leases(self._checkout), *blocks_as_parents(), own]),
+            HOLDERS_VARIABLE: encode_holders(holders_for_program()),
             BOOT_VARIABLE: boot_name(),
             **({CLOCK_VARIABLE: str(marker_of(self._path))} if has_clock else {}),
         }

@@ -9,12 +9,11 @@ from typing import Any, NamedTuple, Self
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
-from bucketlog.errors import CannotStart, Error, InvalidInput, LeaseHeld
+from bucketlog.errors import CannotStart, Error, InvalidInput
 from bucketlog.leases.acquire import acquire
-from bucketlog.leases.fences import ambient_fences
-from bucketlog.leases.grants import describe, lease_key
+from bucketlog.leases.fences import ambient_fences, require_not_under
 from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.parents import InheritedFence, require_text_path
+from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, foreground_group, require_own_proc, watchdog
@@ -82,11 +81,7 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
     require_text_path(checkout.folder)
     require_own_proc()
     fences = ambient_fences(checkout)
-    for fence in fences:
-        fence.check()
-        may_outlive_it = isinstance(fence, InheritedFence) and fence.is_block
-        if fence.key == lease_key(name) and not may_outlive_it:
-            raise LeaseHeld(f"This command already runs under {describe(name)}, and would wait for itself.")
+    require_not_under(fences, name)
     with _Interrupts() as interrupts:
         with suppress(OSError):  # it gets ready while we wait for the lease, and `run_child` reports a failure
             watchdog.start()

@@ -154,6 +154,8 @@ class Client(Caller):
         due_at = max(self.now(), self.role.start.at)
         while await self.rest((due_at := due_at + self.rng.expovariate(1 / gap_s)) - self.now()):
             with self.going_on():
+                if self.db:
+                    self.db.forget_lost_leases()  # a new activity is no part of the work under one
                 await self.rng.choices(list(weights), list(weights.values()))[0](self)
             due_at = max(due_at, self.now() - gap_s)
 

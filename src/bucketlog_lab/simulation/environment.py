@@ -78,7 +78,7 @@ class VirtualEnvironment(Environment):
         """Give each process its own seed, such as its name: equal seeds draw equal ids."""
         super().__init__(replace(tuning or Tuning(), worker_changes=sys.maxsize))  # a worker has no virtual machine
         self.name = str(seed)
-        self.process = self
+        self.process = object()  # its losses outlive it, and must not keep its world alive
         self.random = Random(f"environment {seed}")
         self.clock = clock or Clock(f"boot of {seed}", uptime_s=Random(f"uptime {seed}").uniform(10, 100_000))
         self.offload_s = 0.0  # how long offloaded work takes

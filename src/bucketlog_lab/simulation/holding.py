@@ -57,6 +57,7 @@ async def _directly(client: Client, write: Activity) -> None:
 
 
 async def _from_another_task(client: Client, write: Activity) -> None:
+    client.node.db.forget_lost_leases()  # the blocks that are open still fence it
     await client.in_unrelated_task(_directly(client, write))
 
 

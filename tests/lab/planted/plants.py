@@ -5,7 +5,6 @@ import base64
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
-from types import SimpleNamespace
 from unittest import mock
 
 from msgspec.structs import replace
@@ -148,14 +147,14 @@ def time_asleep_is_not_counted(age_s, env, moment):
     return env.now() - moment.uptime
 
 
-@plant(fences, "_entered_blocks", breaks=["write after its grant closed"], **OUSTING)
-def a_write_from_a_pool_is_not_fenced(entered_blocks, checkout):
-    return entered_blocks(checkout) or [SimpleNamespace(fence=None)]
+@plant(fences, "is_labelled", breaks=["write after its grant closed"], **OUSTING)
+def a_write_from_a_pool_is_not_fenced(is_labelled, scope):
+    return True
 
 
 @plant(fences, "_scope", breaks=["write after its grant closed"], **OUSTING)
 def a_write_through_another_handle_is_not_fenced(scope, checkout):
-    return checkout
+    return checkout, scope(checkout)[1]
 
 
 # Jobs

@@ -1,0 +1,202 @@
+"""The file in which a process lists the leases that its blocks hold or have lost, for all of its descendants.
+
+A process has one, from its first block on, whichever checkouts it uses. Each line is a change, so a block costs three
+small appends, and a reader never sees half of one. Only the log judges these leases: the file has no deadlines.
+"""
+
+import atexit
+import fcntl
+import os
+import threading
+from contextlib import suppress
+from enum import IntEnum
+from functools import lru_cache
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from bucketlog.environment import boot_name
+from bucketlog.errors import LeaseLost
+from bucketlog.leases.ancestry import owner_of
+from bucketlog.leases.notes import is_abandoned, remove_note
+from bucketlog.leases.releases import Release
+from bucketlog.local.disk import Descriptor
+
+FOLDERS: Final = ("/dev/shm", "/tmp")  # fixed, since a reader may have no variables. A full disk spares the first
+
+_PREFIX: Final = "bucketlog-holder-"
+_SPARE_LINES: Final = 50  # out of date, before the file is written anew
+_MOST_FILES: Final = 1000
+
+
+class Hold(IntEnum):
+    HELD = 0
+    SUSPENDED = 1  # its job may yet get it back
+    RELEASING = 2
+    LOST = 3  # and its block has yet to end
+
+
+class Listed(Struct, frozen=True, tag=True):
+    """A block's lease."""
+
+    block: int
+    store_id: str
+    name: str
+    generation: int
+    hold: Hold
+    release: Release | None = None
+
+
+class Unlisted(Struct, frozen=True, tag=True):
+    block: int
+
+
+class LatestLoss(Struct, frozen=True, tag=True):
+    store_id: str
+    name: str
+    number: int  # among the process's losses on that store, from 1. 0 once they are forgotten
+
+
+class Above(Struct, frozen=True, tag=True):
+    """The holder's own ancestors, which an orphan could not otherwise find."""
+
+    holders: list[str]
+
+
+Line = Listed | Unlisted | LatestLoss | Above
+
+
+class Listing(NamedTuple):
+    """What a file says."""
+
+    path: str
+    above: list[str]
+    leases: dict[int, Listed]
+    losses: dict[str, LatestLoss]
+
+    def apply(self, line: Line) -> None:
+        match line:
+            case Listed():
+                self.leases[line.block] = line
+            case Unlisted():
+                self.leases.pop(line.block, None)
+            case LatestLoss(number=0):
+                self.losses.pop(line.store_id, None)
+            case LatestLoss():
+                self.losses[line.store_id] = line
+            case Above():
+                self.above[:] = line.holders
+
+    def lines(self) -> list[Line]:
+        return [Above(self.above), *self.losses.values(), *self.leases.values()]
+
+
+class HolderFile:
+    """This process's. It is locked for as long as the process lives."""
+
+    def __init__(self, holder: str, above: list[str]) -> None:
+        self._holder, self._pid = holder, os.getpid()
+        self._said = Listing("", above, {}, {})
+        self._files: list[Descriptor] = []  # the one before stays locked, for a reader that has just opened it
+        self._appended = 0
+        self._is_behind = True
+        self._lock = threading.RLock()
+        atexit.register(self._remove_if_empty)
+
+    def write(self, line: Line) -> None:
+        """After an `OSError`, the next call makes up for it."""
+        with self._lock:
+            self._said.apply(line)
+            self._appended += 1
+            was_behind, self._is_behind = self._is_behind, True
+            is_due = was_behind or self._appended > len(self._said.leases) + _SPARE_LINES
+            if is_due or not self._append(line):
+                self._write_anew()
+            self._is_behind = False
+
+    def disown(self) -> None:
+        """In a forked child."""
+        for file in self._files:
+            file.close()
+
+    def _append(self, line: Line) -> bool:
+        file, content = self._files[-1].number, _encode([line])
+        with suppress(OSError):
+            return os.fstat(file).st_nlink > 0 and os.write(file, content) == len(content)
+        return False
+
+    def _write_anew(self) -> None:
+        *others, last = [self._said.path] if self._said.path else _paths(self._holder)
+        for path in others:
+            with suppress(OSError):
+                return self._write_at(path)
+        self._write_at(last)
+
+    def _write_at(self, path: str) -> None:
+        if not self._said.path:
+            _remove_old(Path(path).parent)
+        draft, content = f"{path}.{os.urandom(8).hex()}", _encode(self._said.lines())
+        file = Descriptor(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
+        try:
+            os.fchmod(file.number, 0o644)  # a descendant may be another user's
+            fcntl.flock(file.number, fcntl.LOCK_EX)
+            if os.write(file.number, content) < len(content):
+                raise OSError(f"{os.path.dirname(path)} is full")
+            os.replace(draft, path)
+        except BaseException:
+            remove_note(Path(draft))
+            raise
+        self._files, self._said, self._appended = [*self._files[-1:], file], self._said._replace(path=path), 0
+
+    def _remove_if_empty(self) -> None:
+        if self._pid == os.getpid() and self._said.path and not (self._said.leases or self._said.losses):
+            remove_note(Path(self._said.path))
+
+
+def read_listing(holder: str) -> Listing | None:
+    """None if it has never held a lease, or has ended with none held or lost."""
+    for path in _paths(holder):
+        if not os.access(path, os.F_OK):
+            continue
+        try:
+            status = os.stat(path)
+            if status.st_uid == os.geteuid() or status.st_uid == owner_of(holder):  # anyone may write in the folder
+                return _read(path, (status.st_ino, status.st_size, status.st_mtime_ns))
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError) as error:
+            raise LeaseLost(f"The leases in {path} cannot be read, so they count as lost: {error}.") from error
+    return None
+
+
+@lru_cache(maxsize=8)
+def _read(path: str, version: object) -> Listing:
+    listing, content = Listing(path, [], {}, {}), Path(path).read_bytes()
+    for line in msgspec.json.Decoder(Line).decode_lines(content[: content.rfind(b"\n") + 1]):
+        listing.apply(line)
+    return listing
+
+
+def _encode(lines: list[Line]) -> bytes:
+    return b"".join(msgspec.json.encode(line) + b"\n" for line in lines)
+
+
+def _paths(holder: str) -> list[str]:
+    return [f"{folder}/{_PREFIX}{holder}-{boot_name()}" for folder in FOLDERS]
+
+
+def _remove_old(folder: Path) -> None:
+    """A dead holder's file still fences its orphans, so it stays until there are too many. Empty ones go first."""
+
+    def worth(path: Path) -> tuple[bool, float]:
+        with suppress(OSError, ValueError):
+            listing = _read(str(path), object())
+            return bool(listing.leases or listing.losses), path.stat().st_mtime
+        return False, 0.0
+
+    if len(names := [name for name in os.listdir(folder) if name.startswith(_PREFIX)]) > _MOST_FILES:
+        abandoned = [folder / name for name in names if is_abandoned(folder / name)]
+        for path in sorted(abandoned, key=worth)[: -_MOST_FILES // 2]:
+            remove_note(path)

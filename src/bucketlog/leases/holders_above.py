@@ -1,0 +1,201 @@
+"""How a process finds the `holder_files` of its ancestors, and is fenced by them.
+
+Any one of three traces is enough:
+
+- `HOLDERS_VARIABLE`, to which a process adds itself when it opens a database. It then stays the same, so it reaches a
+  program however that is started.
+- On Linux, the ancestors that are alive, for a process that began before that, or under `env -i` or `sudo`.
+- On Linux, the soft `RLIMIT_LOCKS`, which the kernel has not enforced since 2.4.25. A holder sets it to a huge number
+  that names it. It survives `env -i`, `setsid`, closed descriptors and the death of every ancestor.
+"""
+
+import asyncio
+import os
+import resource
+import sys
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import cache, lru_cache
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from bucketlog.checkout import Checkout, Fence
+from bucketlog.errors import LeaseLost
+from bucketlog.leases.ancestry import ancestors_of, own_id, pid_of
+from bucketlog.leases.grants import describe, lease_key
+from bucketlog.leases.holder_files import Hold, HolderFile, Line, Listed, Listing, read_listing
+from bucketlog.leases.notes import is_abandoned
+from bucketlog.leases.parents import ParentLease
+from bucketlog.leases.releases import ReleaseWait
+
+HOLDERS_VARIABLE: Final = "BUCKETLOG_HOLDERS"
+UNFENCED: Final = 1 << 62  # as a number of losses: none of the holder's leases applies
+
+Holders = dict[str, dict[str, int]]  # by holder and store, how many of the first losses do not apply
+
+_RLIMIT_LOCKS: Final = 10
+_NAMES_A_HOLDER: Final = 1 << 62
+_SUSPENDED_LOOK_S: Final = 0.1
+
+_own_file: list[HolderFile] = []
+
+
+def announce() -> None:
+    """To the processes that this one starts from now on."""
+    with suppress(LeaseLost):  # a damaged variable already refuses their writes
+        if own_id() not in (holders := _decode(os.environ.get(HOLDERS_VARIABLE, ""))):
+            os.environ[HOLDERS_VARIABLE] = encode_holders(holders | {own_id(): {}})
+
+
+def publish(line: Line) -> None:
+    """It may raise `OSError`. Calls must not overlap."""
+    if not _own_file:
+        above: list[str] = []
+        with suppress(LeaseLost):
+            above = list(holders_above())
+        _own_file.append(HolderFile(own_id(), above))
+        if sys.platform == "linux":
+            with suppress(OSError, ValueError):  # the hard limit has been lowered
+                limits = _NAMES_A_HOLDER | int(own_id(), 16), resource.getrlimit(_RLIMIT_LOCKS)[1]
+                resource.setrlimit(_RLIMIT_LOCKS, limits)
+    _own_file[0].write(line)
+
+
+def encode_holders(holders: Holders) -> str:
+    return msgspec.json.encode(holders).decode()
+
+
+@lru_cache(maxsize=8)
+def _decode(text: str) -> Holders:
+    try:
+        return msgspec.json.decode(text, type=Holders) if text else {}
+    except ValueError as error:
+        raise LeaseLost(f"{HOLDERS_VARIABLE} is damaged, so the leases it leads to count as lost: {error}.") from error
+
+
+def holders_above() -> Holders:
+    """This process's."""
+    holders = _own_traces() | _decode(os.environ.get(HOLDERS_VARIABLE, ""))
+    holders.pop(own_id(), None)
+    return holders
+
+
+def holders_of(pid: int, environ: Mapping[str, str]) -> Holders:
+    """Likewise, another process's."""
+    return _traces(pid) | _decode(environ.get(HOLDERS_VARIABLE, ""))
+
+
+@cache
+def _own_traces() -> Holders:
+    return _traces(os.getpid())
+
+
+def _traces(pid: int) -> Holders:
+    holders = ancestors_of(pid)
+    if sys.platform == "linux" and pid:
+        with suppress(OSError):
+            if (limit := resource.prlimit(pid, _RLIMIT_LOCKS)[0]) > _NAMES_A_HOLDER:
+                holders.append(marked := f"{limit - _NAMES_A_HOLDER:x}")
+                holders += listing.above if (listing := read_listing(marked)) else []
+    return {holder: {} for holder in holders}
+
+
+def holders_fences(checkout: Checkout, holders: Holders, parents: Sequence[ParentLease]) -> list[Fence]:
+    """For a process with those ancestors. One that has said which of its leases the work is under adds no more."""
+    store_id = checkout.store_id.hex()
+    fences: list[Fence] = []
+    for holder, stores in holders.items():
+        if (heard := stores.get(store_id, 0)) == UNFENCED or (listing := read_listing(holder)) is None:
+            continue
+        if not any((it.holder, it.store_id) == (holder, store_id) and it.binds() for it in parents):
+            if refusal := _refusal_after_loss(holder, listing, store_id, heard):
+                return [Refusal(refusal)]
+            leases = (it for it in listing.leases.values() if it.store_id == store_id)
+            fences += (HoldersFence(checkout, holder, listing, it, heard) for it in leases)
+    return fences
+
+
+class Refusal:
+    """A fence that nothing passes."""
+
+    key, generation = lease_key(""), -1
+
+    def __init__(self, message: str) -> None:
+        self._message = message
+
+    def check(self) -> None:
+        raise LeaseLost(self._message)
+
+    async def goes_on_after(self, generation: int) -> bool:
+        return False
+
+
+class HoldersFence:
+    """An ancestor's lease, on a write that may be no part of its work, and so goes on once that is let go."""
+
+    def __init__(self, checkout: Checkout, holder: str, listing: Listing, lease: Listed, heard: int) -> None:
+        self._checkout, self._holder, self._path, self._heard = checkout, holder, listing.path, heard
+        self._lease: Listed | None = lease
+
+    @property
+    def key(self) -> bytes:
+        return lease_key(self._lease.name if self._lease else "")
+
+    @property
+    def generation(self) -> int:
+        return self._lease.generation if self._lease else 0
+
+    def check(self) -> None:
+        if self._lease and self._lease.hold in (Hold.SUSPENDED, Hold.LOST):
+            raise LeaseLost(_refusal(self._holder, self._path, self._lease.name))
+
+    async def goes_on_after(self, generation: int) -> bool:
+        """Also true if it waited and the same grant turned out to have been renewed."""
+        if self._lease is None:
+            return False
+        block, store_id, has_waited = self._lease.block, self._lease.store_id, self._lease.hold is Hold.SUSPENDED
+        wait = ReleaseWait(self._checkout)
+        while True:
+            has_died = is_abandoned(Path(self._path))  # asked first, so that its last words are read
+            listing = read_listing(self._holder)
+            if listing and _refusal_after_loss(self._holder, listing, store_id, self._heard):
+                return False
+            self._lease = lease = listing.leases.get(block) if listing else None
+            if lease is None:
+                return True
+            if lease.hold is Hold.HELD:
+                return has_waited or lease.generation != generation
+            if has_died or lease.hold is Hold.LOST or wait.is_over:
+                return False
+            has_waited = True
+            if lease.hold is Hold.SUSPENDED:
+                await asyncio.sleep(_SUSPENDED_LOOK_S)
+                wait = ReleaseWait(self._checkout)
+            elif await wait.finds(lease.release):
+                self._lease = None
+                return True
+
+
+def _refusal_after_loss(holder: str, listing: Listing, store_id: str, heard: int) -> str:
+    loss = listing.losses.get(store_id)
+    return _refusal(holder, listing.path, loss.name) if loss and loss.number > heard else ""
+
+
+def _refusal(holder: str, path: str, name: str) -> str:
+    advice = "have that process call `db.forget_lost_leases()`"
+    return (
+        f"This program descends from process {pid_of(holder)}, which lost {describe(name)}, and may be doing work "
+        f"for that lease. If it is not, start it in `db.unfenced()`. Once that work has stopped, "
+        f"{f'delete {path}' if is_abandoned(Path(path)) else advice}."
+    )
+
+
+def _in_forked_child() -> None:
+    _own_traces.cache_clear()
+    while _own_file:
+        _own_file.pop().disown()
+
+
+os.register_at_fork(after_in_child=_in_forked_child)

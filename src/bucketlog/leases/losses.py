@@ -1,0 +1,36 @@
+"""The leases that a process has lost, which refuse its unlabelled writes until it forgets them.
+
+They are numbered on each store, so one number says which of them a thread or task is clear of.
+"""
+
+from dataclasses import dataclass
+
+from bucketlog.leases.grants import describe
+
+
+@dataclass
+class Losses:
+    """Of one process, on one store."""
+
+    count: int = 0
+    forgotten: int = 0
+    latest: str = ""  # its name
+    runner: object = None  # whose jobs had the latest ones
+    before_runner: int = 0  # how many came before those
+
+    def add(self, name: str, runner: object) -> int:
+        """Gives its number."""
+        if runner is not self.runner:
+            self.runner, self.before_runner = runner, self.count
+        self.latest = name
+        self.count += 1
+        return self.count
+
+    def refusal(self, heard: int) -> str:
+        """For a write that is clear of that many. Empty if it may go ahead."""
+        if self.count <= max(heard, self.forgotten):
+            return ""
+        return (
+            f"This process lost {describe(self.latest)}, and this write may be work for that lease. If it is not, "
+            "make it in `db.unfenced()`. Once that work has stopped, call `db.forget_lost_leases()`."
+        )

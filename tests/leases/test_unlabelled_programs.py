@@ -1,0 +1,366 @@
+"""A program that nothing has labelled is under every lease of its ancestors, however it was started."""
+
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+from cli.shell import Shell
+from waiting import until
+
+import bucketlog
+from bucketlog.handoff.line import address_of
+from bucketlog_lab.store import Fault
+
+# `put` tries to put `k`, and prints how that ended.
+PROGRAM = """
+import asyncio, contextlib, functools, gc, multiprocessing.pool, os, posix, shlex, subprocess, sys, threading
+import bucketlog, bucketlog.aio
+
+PUT = [sys.executable, os.path.abspath("program.py"), "put"]
+CLEARED = ["env", "-u", "BUCKETLOG_FENCES", "-u", "BUCKETLOG_HOLDERS"]
+
+def put(_=None):
+    try:
+        with bucketlog.open(follow=False) as db:
+            db.put("k", 1)
+        print("saved", flush=True)
+    except bucketlog.LeaseLost as error:
+        print("refused", flush=True)
+        print(error, file=sys.stderr)
+
+def unlabelled(words=PUT):
+    "As a C library starts it."
+    posix.system(shlex.join(words))
+
+@contextlib.contextmanager
+def lost_block(name="x"):
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease(name):
+        with db.unfenced():
+            db.break_lease(name)
+        yield
+
+if sys.argv[1:] == ["put"]:
+    put()
+elif sys.argv[1:] == ["serve"]:
+    for _ in sys.stdin:
+        put()
+elif __name__ == "__main__":
+"""
+OPEN = "db = bucketlog.open()\n"
+ON_LINUX = pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the variable leads to the holder")
+
+
+@pytest.fixture
+def cli(url, tmp_path):
+    shell = Shell(tmp_path / "mine")
+    bucketlog.init(url, shell.folder)
+    yield shell
+    shell.close()
+
+
+@pytest.fixture
+def outcomes(cli):
+    def run(main, opening=OPEN):
+        (cli.folder / "program.py").write_text(PROGRAM + textwrap.indent(opening + textwrap.dedent(main), "    "))
+        printed, errors = cli.start("program.py", command=[sys.executable]).communicate(timeout=200)
+        run.errors = errors.decode()
+        assert "Traceback" not in run.errors, run.errors
+        return printed.decode().split()
+
+    return run
+
+
+def test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced(outcomes):
+    main = """
+    run = functools.partial(os.system, shlex.join(PUT))
+    with db.lease("y"):
+        run()
+    run()
+    with lost_block():
+        run()
+    run()
+    db.forget_lost_leases()
+    run()
+    """
+    assert outcomes(main) == ["saved", "saved", "refused", "refused", "saved"]
+    assert "lost the lease 'x'" in outcomes.errors and "call `db.forget_lost_leases()`" in outcomes.errors
+
+
+def test_a_patched_method_that_was_looked_up_before_gc_freeze_and_the_first_lease_fences_its_work(outcomes):
+    main = """
+    plain_map = multiprocessing.pool.Pool.map
+    multiprocessing.pool.Pool.map = lambda *args: plain_map(*args)
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        run = pool.map
+        gc.freeze()
+        with lost_block():
+            run(put, [1])
+    """
+    assert outcomes(main) == ["refused"]
+
+
+@pytest.mark.parametrize("opens_first", [True, pytest.param(False, marks=ON_LINUX)])
+def test_a_worker_that_began_before_the_block_and_is_fed_through_a_pipe_is_fenced(outcomes, opens_first):
+    main = """
+    worker = subprocess.Popen([*PUT[:2], "serve"], stdin=subprocess.PIPE)
+    db = bucketlog.open()
+    with lost_block():
+        pass
+    worker.communicate(b"go")
+    """
+    assert outcomes(main, OPEN * opens_first) == ["refused"]
+
+
+def test_a_program_of_a_block_that_has_returned_is_under_the_later_ones(outcomes):
+    main = """
+    with db.lease("first"):
+        worker = subprocess.Popen([*PUT[:2], "serve"], stdin=subprocess.PIPE)
+    with lost_block():
+        worker.communicate(b"go")
+    """
+    assert outcomes(main) == ["refused"]
+
+
+@ON_LINUX
+@pytest.mark.parametrize("start", ["os.system", "posix.system"])
+@pytest.mark.parametrize(("block", "outcome"), [("lost_block()", "refused"), ("db.lease('x')", "saved")])
+def test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fenced(
+    outcomes, url, tmp_path, start, block, outcome
+):
+    bucketlog.join(url, tmp_path / "other")
+    main = f"""
+    with {block}:
+        late = f"cd ../other; while [ -e /proc/{{os.getpid()}}/fd/0 ]; do sleep 0.05; done; exec {{shlex.join(PUT)}}"
+        {start}(shlex.join([*CLEARED, "setsid", "sh", "-c", late]) + " &")
+    """
+    assert outcomes(main) == [outcome]
+    assert outcome == "saved" or " delete /" in outcomes.errors
+
+
+@ON_LINUX
+def test_an_orphan_finds_the_holders_above_its_own(outcomes):
+    main = """
+    if sys.argv[1:]:
+        with db.lease("inner"):
+            late = f"read line; exec {shlex.join(PUT)}"
+            posix.system("exec 3<&0; " + shlex.join([*CLEARED, "sh", "-c", late]) + " <&3 &")
+        print("started", flush=True, file=sys.stderr)
+        sys.stdin.close()
+        open("gate").read()
+    else:
+        os.mkfifo("gate")
+        inner = subprocess.Popen([*PUT[:2], "inner"], stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+        inner.stderr.readline()
+        with lost_block():
+            inner.stdin.close()
+            inner.stderr.readline()
+        open("gate", "w").close()
+    """
+    assert outcomes(main) == ["refused"]
+
+
+def test_the_orphan_of_a_killed_holder_writes_only_until_the_grant_closes(outcomes):
+    main = """
+    if sys.argv[1:]:
+        with db.lease("x"):
+            posix.system("exec 3<&0; " + shlex.join([*PUT[:2], "serve"]) + " <&3 &")
+            os._exit(0)
+    holder = subprocess.Popen([*PUT[:2], "hold"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    holder.wait()
+    for _ in range(2):
+        print(file=holder.stdin, flush=True)
+        print(holder.stdout.readline())
+        db.break_lease("x")
+    holder.stdin.close()
+    """
+    assert outcomes(main) == ["saved", "refused"]
+
+
+def test_a_program_is_fenced_only_on_the_store_whose_lease_was_lost(outcomes, url, tmp_path):
+    bucketlog.init(f"{url}-2", tmp_path / "other")
+    main = """
+    with lost_block():
+        os.chdir("../other")
+        unlabelled()
+    """
+    assert outcomes(main) == ["saved"]
+
+
+def test_leases_that_come_and_go_refuse_no_write_of_a_program(outcomes):
+    main = """
+    worker = subprocess.Popen([*PUT[:2], "serve"], stdin=subprocess.PIPE)
+    worker.stdin.write(b"go\\n" * 30)
+    worker.stdin.close()
+    while worker.poll() is None:
+        with contextlib.suppress(ValueError), db.lease("x"), db.lease("y"):
+            raise ValueError
+    """
+    assert outcomes(main) == ["saved"] * 30
+
+
+def test_a_job_that_is_cancelled_refuses_its_own_programs_and_none_of_a_later_job(outcomes):
+    main = """
+    def cancelled(job):
+        with db.unfenced():
+            db.jobs.cancel(job.id)
+        unlabelled()
+
+    def later(job):
+        subprocess.run(PUT)
+        os.system(shlex.join(PUT))
+        (thread := threading.Thread(target=subprocess.run, args=[PUT])).start()
+        thread.join()
+
+    command = bucketlog.JobDefinition(command=["sh", "-c", shlex.join(PUT) + " > said"])
+    for name, job in ("cancelled", cancelled), ("later", later), ("command", command):
+        db.jobs.submit(name)
+        db.work({name: job}, until_idle=True)
+    print(open("said").read(), flush=True)
+    subprocess.run(PUT)
+    unlabelled()
+    """
+    assert outcomes(main) == ["refused", *["saved"] * 5, "refused"]
+
+
+def test_a_program_that_blocks_its_holders_loop_during_a_release_is_saved(outcomes):
+    main = """
+    async def hold(db, released):
+        async with db.lease("x") as lease:
+            finish = lease._lease.finish
+
+            async def finish_late():
+                await finish()
+                released.set()
+                await asyncio.Event().wait()
+
+            lease._lease.finish = finish_late
+
+    async def main():
+        async with bucketlog.aio.open() as inner:
+            holding = asyncio.create_task(hold(inner, released := asyncio.Event()))
+            await released.wait()
+            subprocess.run(PUT)
+            put()
+
+    asyncio.run(main())
+    """
+    assert outcomes(main) == ["saved", "saved"]
+
+
+@ON_LINUX
+def test_a_command_that_is_handed_to_another_process_stays_under_its_ancestors_leases(outcomes, cli):
+    cli.start("follow")
+    name = address_of(cli.folder / ".bucketlog")[1:]
+    until(lambda: name in Path("/proc/net/unix").read_text(errors="replace"))
+    main = """
+    command = [*CLEARED, sys.executable, "-m", "bucketlog", "-q", "put", "k", "1"]
+    for block in db.lease("y"), lost_block():
+        with block:
+            print(os.waitstatus_to_exitcode(posix.system(shlex.join(command) + " >/dev/null")), flush=True)
+    """
+    assert outcomes(main) == ["0", "6"]
+
+
+@pytest.mark.parametrize(("ending", "outcome"), [("raise ValueError", "saved"), ("db.break_lease('x')", "refused")])
+def test_a_thread_that_a_blocks_program_starts_unfenced_is_refused_only_after_a_loss(outcomes, ending, outcome):
+    main = f"""
+    if sys.argv[1:]:
+        sys.stdin.read()
+        with db.unfenced():
+            (thread := threading.Thread(target=put)).start()
+            thread.join()
+    else:
+        with contextlib.suppress(ValueError, bucketlog.LeaseLost), db.lease("x"):
+            child = subprocess.Popen([*PUT[:2], "child"], stdin=subprocess.PIPE)
+            {ending}
+        child.communicate()
+    """
+    assert outcomes(main) == [outcome]
+
+
+def test_a_faked_os_system_and_submit_get_their_arguments_as_given(outcomes):
+    main = """
+    from concurrent.futures import ThreadPoolExecutor
+    os.system = lambda command: print(command == "make")
+    ThreadPoolExecutor.submit = lambda pool, function: print(function is put)
+    with db.lease("x"):
+        os.system("make")
+        ThreadPoolExecutor().submit(put)
+    """
+    assert outcomes(main) == ["True", "True"]
+
+
+def test_joblibs_workers_are_under_the_block_that_gave_them_their_work(outcomes):
+    main = """
+    import joblib
+    with contextlib.suppress(ValueError), db.lease("first"):
+        joblib.Parallel(2)(joblib.delayed(abs)(n) for n in range(2))
+        raise ValueError
+    for block in db.lease("second"), lost_block(), db.lease("third"):
+        with block:
+            joblib.Parallel(2)([joblib.delayed(put)()])
+    """
+    assert outcomes(main) == ["saved", "refused", "saved"]
+
+
+def test_a_lease_is_given_back_if_it_cannot_be_listed(outcomes):
+    main = """
+    from bucketlog.leases import holder_files
+    folders, holder_files.FOLDERS = holder_files.FOLDERS, ["/dev/null"]
+    try:
+        with db.lease("x"):
+            print("entered")
+    except bucketlog.DiskError:
+        print("failed", len(db.leases()), flush=True)
+    holder_files.FOLDERS = ["/dev/null", folders[-1]]
+    put()
+    with lost_block():
+        unlabelled()
+    """
+    assert outcomes(main) == ["failed", "0", "saved", "refused"]
+
+
+def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):
+    main = """
+    from bucketlog.leases import ancestry, holder_files
+    for _ in range(60):
+        with db.lease("x"):
+            path = holder_files.read_listing(ancestry.own_id()).path
+    print(path, len(open(path).readlines()), len(list(db._inner._checkout.folder.glob("leases/block-*"))))
+    """
+    path, lines, deadline_files = outcomes(main)
+    assert int(lines) < 60 and deadline_files == "0" and not os.path.exists(path)
+
+
+CLOSED_IN_ITS_RELEASE = """
+import signal, subprocess, sys, bucketlog
+db = bucketlog.open(follow=False)
+signal.signal(signal.SIGTERM, lambda *_: db.close())
+with db.lease("x"):
+    late = "import bucketlog; open('gate').read(); bucketlog.open().put('k', 'old holder')"
+    subprocess.Popen([sys.executable, "-c", late])
+    print("held", flush=True)
+    sys.stdin.read()
+"""
+
+
+def test_a_release_that_close_overtakes_does_not_let_the_program_of_a_broken_lease_go(cli, store, url, tmp_path):
+    os.mkfifo(gate := cli.folder / "gate")
+    bucketlog.join(url, tmp_path / "other")
+    options = {"command": [sys.executable], "stdin": subprocess.PIPE, "env": store.environ("holder")}
+    holder = cli.start("-c", CLOSED_IN_ITS_RELEASE, **options)
+    holder.stdout.readline()
+    with bucketlog.open(tmp_path / "other", max_staleness=0) as other:
+        store.set_faults([Fault("hang", client="holder")])
+        other.break_lease("x")
+        holder.stdin.close()
+        until(lambda: any(store.fired()))
+        holder.terminate()
+        holder.wait(120)
+        store.clear_faults()
+        gate.write_text("")
+        assert b"LeaseLost" in holder.stderr.read()  # once the program has ended too
+        assert not other.get("k")
