@@ -199,10 +199,16 @@ async def test_wal_g_short_pages_hide_no_lease_and_delete_no_heartbeat():
         a, b = await world.start("a"), await world.start("b", timeout=5)
         held = await asyncio.gather(*(a.run(claim(checkout_of(a), f"job/{n}", TTL)) for n in range(2500)))
         await asyncio.sleep(11)
+        # A request meets only the first fault that strikes it, so those that must strike come before the random ones.
+        certain = [
+            world.bucket.inject("slow_down", "LIST", skip=1, count=3),
+            world.bucket.inject("short_page", "LIST", count=1),
+            world.bucket.inject("empty_page", "LIST", count=1),
+        ]
         world.bucket.inject("short_page", "LIST", probability=0.5)
         world.bucket.inject("empty_page", "LIST", probability=0.2)
-        throttled = world.bucket.inject("slow_down", "LIST", skip=1, count=3)
-        assert [info.state for info in await b.run(b.db.leases())] == ["held"] * 2500 and throttled.fired
+        assert [info.state for info in await b.run(b.db.leases())] == ["held"] * 2500
+        assert [fault.fired for fault in certain] == [3, 1, 1]
         for listing in b.db.leases(), delete_dead_heartbeats(checkout_of(b)):
             world.bucket.heal()
             world.bucket.inject("slow_down", "LIST", skip=1)
