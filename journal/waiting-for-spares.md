@@ -75,9 +75,9 @@ latency, over four seeds. Each cell has the median and p99 seconds until saved, 
 | With the longer timetable | 0.30, 0.68, 3.0 | 0.31, 0.83, 4.0 | 0.38, 1.70, 2.1 |
 | Also leaving the spare to its maker | 0.27, 0.66, 2.4 | 0.27, 0.83, 3.5 | 0.36, 1.67, 1.8 |
 
-So the timetable gains little here. The old one already made no needless takeover in these runs. With every simulated test of the
-writer made to wait, the two changes together mended those of a starved combiner and of fairness. Three that count requests, rounds or
-downloads at the pace of one PUT still fail there.
+So the timetable gains little here. The old one already made no needless takeover in these runs. When 160 simulated tests of
+the writer were made to wait, 6 failed before these changes and 4 after. Three of those count requests, rounds or downloads at the pace
+of one PUT. The fourth misses a limit of 2 s by 0.1 s.
 
 ## Old versions of `head`
 

@@ -31,6 +31,7 @@ def test_a_second_swap_of_one_version_loses_no_saved_write(minio, tmp_path, monk
     bucketlog.init(url, tmp_path / "a")
     with bucketlog.open(tmp_path / "a", follow=False) as direct, ScriptedServer(front) as server:
         direct.put("first", 1)
+        direct.endpoints(add=[server.endpoint])
         with monkeypatch.context() as patch:
             patch.setenv("AWS_ENDPOINT_URL_S3", server.endpoint)
             for name in "bc":
