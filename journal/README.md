@@ -59,6 +59,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
+| [Writes after a lapse](writes-after-a-lapse.md) | How a job writes while it blocks the loop that would regain its lease | |
 | [Jobs at scale](jobs-at-scale.md) | How a completion carries the next claim, and what a job costs the fleet | |
 | [Schedules](schedules.md) | Whose schedule and whose clock count | Only `apply` [starts one](steering.md). |
 | [Who steers the fleet](steering.md) | What a runner's files may change, and a runner whose code is replaced | |
@@ -547,7 +548,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-02](bug-ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
 | [lead-31](bug-lead-31-command-taken-for-options.md) | in a lease's block, an `os.system` command that starts with `-` is taken for the shell's options | fixed |
 | [owed-06](bug-owed-06-no-stand-in-under-outer-proc.md) | in a PID namespace that sees the outer /proc, a runner has no stand-in | fixed |
-| [wraps-05](bug-wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | partly fixed |
+| [wraps-05](bug-wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | fixed |
 | [vault-04](bug-vault-04-recover-to-deletes-a-backups-commit.md) | `recover --to` a backup deletes the only copy of a commit that an earlier recovery left out | fixed |
 | [reader-02](bug-reader-02-joined-pandas-files.md) | joined CSV files with an unnamed column import with their columns swapped | fixed |
 | [reader-03](bug-reader-03-two-profile-variables.md) | `AWS_PROFILE` loses to `AWS_DEFAULT_PROFILE` | fixed |

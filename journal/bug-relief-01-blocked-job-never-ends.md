@@ -15,4 +15,6 @@ Fix: That is undone: of several callables, none is blamed or kept beyond ten TTL
 
 Cost: wraps-05 is as in 0.2.2.
 
-Test: `test_a_job_whose_blocking_write_hangs_its_loop_after_an_outage_is_taken_over`, in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [write goes on](writes-after-a-lapse.md), so neither job is let go, and both finish where they are.
+
+Test: `test_an_async_jobs_blocking_writes_go_on_after_an_outage`, in `tests/cli/test_cli_blocked_through_outages.py`.

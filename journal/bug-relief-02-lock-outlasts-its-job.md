@@ -14,4 +14,6 @@ Fix: That is undone, as for [relief-01](bug-relief-01-blocked-job-never-ends.md)
 
 Cost: wraps-05 is as in 0.2.2.
 
-Test: `test_a_stand_in_lets_go_of_a_lock_along_with_the_job_that_holds_it`, in `tests/cli/test_cli_blocked_runners.py`.
+Later: The [write goes on](writes-after-a-lapse.md), so neither job is let go, and both finish where they are.
+
+Test: `test_an_async_jobs_blocking_writes_go_on_after_an_outage`, in `tests/cli/test_cli_blocked_through_outages.py`.

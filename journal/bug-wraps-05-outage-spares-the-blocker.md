@@ -1,6 +1,6 @@
 # wraps-05: after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,13 +10,11 @@ Showed: At a TTL of 3 s, an async job with `timeout = 8` slept for 70 s beside a
 Cause: Only the loop regains lapsed leases, so the [stand-in](bug-job-10-call-keeps-the-gil.md) saw a starved runner for as long
 as the loop was blocked. It took that for a kept GIL, for which it blames only a sole callable.
 
-Fix: Only for a sole callable. Punctual ticks from the runner's thread show that the GIL is free. After a TTL of those with none
-from the loop, the stand-in times it out without waiting for ten TTLs, as 0.2.2 does. The outage does not count towards the
-timeout.
+A blocking write from an async job also never returned once the job's lease had lapsed. It waited for a new one, which only
+the loop that it blocked could take.
 
-Still open: The tester's case. Beside another callable the blocker is not timed out, and if the loop stays blocked for over ten
-TTLs, all the jobs start again. And a blocking write from an async job never returns once the job's lease has lapsed, since it
-waits for a new one, which only the loop that it blocks can take. No fix for that wait was tried.
+Fix: The runner's renewer keeps every heartbeat for as long as the loop is blocked, and times out the blocker. The job's
+[writes go on under those renewals](writes-after-a-lapse.md).
 
 Failed attempts:
 
@@ -27,5 +25,4 @@ Failed attempts:
   caused [relief-01](bug-relief-01-blocked-job-never-ends.md) and [relief-02](bug-relief-02-lock-outlasts-its-job.md), and was
   undone.
 
-Test: `test_a_sole_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_its_lease`, in
-`tests/cli/test_cli_blocked_runners.py`. For the rest, `tests/known_issues/test_open_blocked_loops.py`, expected to fail.
+Test: `tests/cli/test_cli_blocked_through_outages.py`.

@@ -70,4 +70,6 @@ A blocking write beside a commit that stands still takes up to two rounds more, 
 - A program that stops its loop during a transaction's function, a job's submission or an import, and writes to the same
   checkout from elsewhere before it runs the loop again, makes the same calls as one that was interrupted. That call is
   refused.
+- A program that runs its loop a turn at a time, as some GUIs do, has calls from different turns wait for one another, so
+  they share no round. Behind a long import, such a write is refused at its timeout.
 - Once a loop runs again, its old calls are running. A write from another thread is then concurrent with them.

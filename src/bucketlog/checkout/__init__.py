@@ -41,6 +41,10 @@ from bucketlog.replica.whereabouts import note_whereabouts as note_whereabouts
 from bucketlog.replica.whereabouts import original_of as original_of
 from bucketlog.replica.whereabouts import recall_whereabouts as recall_whereabouts
 from bucketlog.writer.calls import as_one_call as as_one_call
+from bucketlog.writer.lapses import Lapse as Lapse
+from bucketlog.writer.lapses import lapse_of as lapse_of
+from bucketlog.writer.lapses import may_write_again as may_write_again
+from bucketlog.writer.lapses import require_fences as require_fences
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
@@ -50,6 +54,7 @@ from bucketlog.writer.naming import naming_writes as naming_writes
 from bucketlog.writer.naming import witnessed_by as witnessed_by
 from bucketlog.writer.naming import write_ids as write_ids
 from bucketlog.writer.order import BlockingCall as BlockingCall
+from bucketlog.writer.order import blocked_loop as blocked_loop
 from bucketlog.writer.pending import CLOSED as CLOSED
 from bucketlog.writer.pending import Fence as Fence
 from bucketlog.writer.timing import turnaround_s as turnaround_s

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, LocalView, as_errand
+from bucketlog.checkout import Checkout, Fence, LocalView, as_errand, may_write_again, require_fences
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
@@ -170,10 +170,9 @@ class _Contender:
         unproven_s: Callable[[], float] | None = None  # since tries began to fail. Outside a job it is 0.
         while True:
             is_last = not left_s()
-            generations = {fence: fence.generation for fence in self._fences}
+            generations = [fence.generation for fence in self._fences]
             try:
-                for fence in self._fences:
-                    fence.check()
+                require_fences(self._fences)
                 if lease := await self._try(must_look=is_last):
                     return lease
             except LeaseHeld as held:
@@ -184,8 +183,8 @@ class _Contender:
                 if not self._has_met_holder:
                     logger.info("waiting: %s", held)
                 self._has_met_holder = True
-            except LeaseLost:
-                if not any([await fence.goes_on_after(old) for fence, old in generations.items()]):
+            except LeaseLost as error:
+                if not await may_write_again(self._fences, generations, error):
                     raise
                 continue
             except (Unavailable, OutcomeUnknown):

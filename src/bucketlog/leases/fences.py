@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
-from bucketlog.checkout import BorrowedFence, Checkout, Fence, borrowing_writes
+from bucketlog.checkout import BorrowedFence, Checkout, Fence, Lapse, borrowing_writes, lapse_of
 from bucketlog.errors import LeaseHeld, LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.ancestry import inherited_leases
@@ -51,6 +51,10 @@ class _Borrowed(BorrowedFence):
     @property
     def generation(self) -> int:
         return self._fence.generation if self._fence else 0
+
+    @property
+    def lapse(self) -> Lapse | None:
+        return lapse_of(self._fence) if self._fence else None
 
     @property
     def _release(self) -> Release | None:

@@ -10,14 +10,14 @@ from typing import Protocol
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, as_errand
+from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost, read_grant
 from bucketlog.leases.heartbeat import Heartbeat, Renewal
-from bucketlog.leases.notes import Stamp
+from bucketlog.leases.notes import LapsedHeartbeat, Stamp
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
@@ -55,6 +55,9 @@ class Delegate(Protocol):
 
     def refresh(self) -> None:
         """Move or end the deadline by what it has learnt."""
+
+    def after_lapse(self) -> LapsedHeartbeat | None:
+        """None unless it is going on with the heartbeat."""
 
     def withdraw(self) -> None: ...
 
@@ -108,6 +111,10 @@ class HeldLease:
         """From its delegate, which goes on with the heartbeat of a lease that has only lapsed."""
         if self._delegate:
             self._delegate.withdraw()
+
+    def after_lapse(self) -> LapsedHeartbeat | None:
+        """None unless it has lapsed, and its loop has yet to take it back from its delegate. Safe from any thread."""
+        return self._delegate.after_lapse() if self._delegate and self.is_lost else None
 
     @property
     def _has_heartbeat(self) -> bool:
@@ -251,13 +258,15 @@ class HeldLease:
 class Tenure:
     """A `Fence` for work that can outlast a lease.
 
-    While its lease is lost the work is suspended, and nothing is written. Its owner then either resumes it under a
-    new lease, having proved that nobody else had one in between, or ends it. It also winds the work's clock.
+    While its lease is lost the work is suspended, and nothing is written but as its `lapse` allows. Its owner then
+    resumes it under a new lease, having proved that nobody else had one in between, or ends it. It also winds the
+    work's clock.
     """
 
     def __init__(self, lease: HeldLease) -> None:
         self.lease = lease
         self.key = lease.key
+        self._loop = asyncio.get_running_loop()
         self.changed = Signal()  # it was resumed or ended
         self._ended_by: str | None = None
         self.winding = Winding(runs_until=lease.env.now(), sound_until=-math.inf)
@@ -270,7 +279,15 @@ class Tenure:
 
     def stamp(self) -> Stamp:
         stamp = self.lease.stamp()
-        return replace(stamp, warn_at=0.0, deadline=0.0) if self.has_ended else replace(stamp, can_resume=True)
+        if self.has_ended:
+            return replace(stamp, warn_at=0.0, deadline=0.0)
+        return replace(stamp, can_resume=True, lapsed=self.lease.after_lapse())
+
+    @property
+    def lapse(self) -> Lapse | None:
+        """Safe from any thread."""
+        lapsed = None if self.has_ended else self.lease.after_lapse()
+        return lapsed.state(self.lease.env) if lapsed else None
 
     def _wind(self) -> None:
         touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()
@@ -314,6 +331,8 @@ class Tenure:
 
     async def goes_on_after(self, generation: int) -> bool:
         while self.is_suspended:
+            if blocked_loop() is self._loop:  # which alone could resume it
+                return False
             await asyncio.sleep(_SUSPENDED_LOOK_S)
         return not self.has_ended and self.generation != generation
 

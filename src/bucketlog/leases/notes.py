@@ -7,8 +7,21 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, Lapse
+from bucketlog.environment import Environment, Moment
 from bucketlog.local.disk import replace_file
+
+
+class LapsedHeartbeat(Struct, frozen=True):
+    """What a renewer knows of one that it goes on with after its lease has lapsed."""
+
+    renewed_until: Moment
+    has_ended: bool
+
+    def state(self, env: Environment) -> Lapse:
+        if self.has_ended:
+            return Lapse.ENDED
+        return Lapse.RENEWED if env.age_s(self.renewed_until) < 0 else Lapse.UNRENEWED
 
 
 class Stamp(Struct, frozen=True):
@@ -20,6 +33,7 @@ class Stamp(Struct, frozen=True):
     deadline: float
     booted_at: float | None = None  # the wall clock less that clock
     can_resume: bool = False  # past the deadline the work is suspended, and may go on under a later generation
+    lapsed: LapsedHeartbeat | None = None  # for writes to the lease's own store, and nothing else
 
     def slept_s(self, now: float, wall_time: float) -> float:
         """How far the wall clock has jumped ahead since. In some virtual machines nothing else shows a sleep."""

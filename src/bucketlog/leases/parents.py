@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.checkout import Lapse
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases.endings import BlockEnding, read_ending
@@ -101,6 +102,15 @@ class InheritedFence:
     def stamp(self) -> Stamp:
         """Raises `LeaseLost` unless the file shows time left, or work that is only suspended."""
         return self._read()[0]
+
+    @property
+    def lapse(self) -> Lapse | None:
+        """Only the lease's own log can judge a write after a lapse, and only a living holder's word is current."""
+        with suppress(LeaseLost):
+            lapsed = self.stamp().lapsed if self._is_ours else None
+            if lapsed and not is_abandoned(marker_of(Path(self._parent.deadline_file))):
+                return lapsed.state(self._env)
+        return None
 
     def check(self) -> None:
         if not self._read()[1]:

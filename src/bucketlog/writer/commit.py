@@ -36,6 +36,7 @@ from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.driver import Writer
+from bucketlog.writer.lapses import require_fences
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
 from bucketlog.writer.naming import as_errand, enlist, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.pending import CLOSED, Fence, Write
@@ -216,8 +217,7 @@ class Committer:
             self._in_line(self._large_places, timeout_s) if takes_a_round else nullcontext(),
             self._in_line(self._places, timeout_s),
         ):
-            for fence in fences:
-                fence.check()
+            require_fences(fences)
             began_at = self._env.work_time()
             await self.settle_doubts(timeout_s)
             timeout_s = max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))

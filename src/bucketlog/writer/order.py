@@ -57,7 +57,8 @@ _call: ContextVar[BlockingCall | None] = ContextVar("bucketlog_blocking_call", d
 
 def blocked_loop() -> asyncio.AbstractEventLoop | None:
     """The loop that stands still until this call returns. Its tasks may be cancelled before they run again."""
-    return call._blocked_loop if (call := _call.get()) else None
+    loop = call._blocked_loop if (call := _call.get()) else None
+    return None if loop is asyncio.get_running_loop() else loop  # under gevent, every greenlet sees the same one
 
 
 def stands_still(loop: asyncio.AbstractEventLoop) -> bool:

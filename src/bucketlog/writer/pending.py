@@ -17,6 +17,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
+from bucketlog.writer.lapses import require_fences
 from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import Errand
 
@@ -79,8 +80,7 @@ class Write(WriteState, Errand):
 
     def lost_lease(self) -> LeaseLost | None:
         try:
-            for fence in self.fences:
-                fence.check()
+            require_fences(self.fences)
         except LeaseLost as error:
             return error
         return None

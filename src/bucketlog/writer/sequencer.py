@@ -24,6 +24,7 @@ from bucketlog.tasks import run_all
 from bucketlog.writer.calls import Claim, LoopRun, OpenCommit, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.doubts import Doubts
+from bucketlog.writer.lapses import may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.naming import as_errand, enlist, naming_to_awaiters
 from bucketlog.writer.order import CHECK_S, in_callers_order
@@ -103,7 +104,7 @@ class Sequencer:
             try:
                 return await self._commit_as_caller(OpenCommit(request, fences, large), timeout_s)
             except (LeaseLost, Unavailable, OutcomeUnknown) as error:
-                if not any([await fence.goes_on_after(old) for fence, old in zip(fences, generations, strict=True)]):
+                if not await may_write_again(fences, generations, error):
                     raise
                 saved = isinstance(error, OutcomeUnknown) and await self._committer.saved(error, request, timeout_s)
                 if saved:

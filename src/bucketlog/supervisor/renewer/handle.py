@@ -22,7 +22,8 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment, uptime_s
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holdings import Holdings
-from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, SharedFile, command_for
+from bucketlog.leases.notes import LapsedHeartbeat
+from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.threads import start_daemon
 
@@ -75,6 +76,11 @@ class Renewer:
         self._free_slots: list[int] = []
         self._slots_used = 0
         self.reached: list[int] = []
+
+    @property
+    def is_up(self) -> bool:
+        """As of the last `look`. It may not have reached the bucket yet."""
+        return self._socket is not None
 
     def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
         with suppress(OSError):
@@ -231,12 +237,23 @@ class Delegation:
                 self._posted = order
 
     def refresh(self) -> None:
-        report = None
-        with suppress(OSError):
-            report = None if (slot := self._slot) is None else self._file.reports.read(slot)
-        if report and report.token == self._terms.token:
+        if report := self._report():
             self.has_written |= report.has_written
             self._lease.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
+
+    def after_lapse(self) -> LapsedHeartbeat | None:
+        self._renewer.look()
+        if self._slot is None or not self._renewer.is_up:
+            return None
+        if (report := self._report()) is None:
+            return LapsedHeartbeat(self._lease.deadline.began_at, has_ended=False)
+        return LapsedHeartbeat(report.renewed_until, report.ended_by is not None)
+
+    def _report(self) -> Report | None:
+        with suppress(OSError):
+            report = None if (slot := self._slot) is None else self._file.reports.read(slot)
+            return report if report and report.token == self._terms.token else None
+        return None
 
     def withdraw(self) -> None:
         """The renewer reports a write before it looks at the order, so one or the other of us sees what came first."""

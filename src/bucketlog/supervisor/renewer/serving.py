@@ -9,7 +9,7 @@ from typing import Final
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Fetched
-from bucketlog.environment import Environment
+from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.heartbeat import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
@@ -56,7 +56,7 @@ class _Store:
 class _OutlastingDeadline(LeaseDeadline):
     """Time does not end it, so the heartbeat goes on after an outage, and keeps watchers off until the runner can act.
 
-    Those renewals move no deadline of the runner's: it is told of none once this `has_lapsed`.
+    Those renewals move no deadline of the runner's: once this `has_lapsed`, only its writes may use them.
     """
 
     has_lapsed = False
@@ -105,9 +105,8 @@ class _Lease:
     def _publish(self, is_writing: bool = False) -> bool:
         deadline, last = self.deadline, self._report
         known = last if deadline.has_lapsed else deadline
-        self._report = Report(
-            self.token, known.renewed_at, known.seen_open_at, last.has_written or is_writing, deadline.ended_by
-        )
+        times, has_written = (known.renewed_at, known.seen_open_at), last.has_written or is_writing
+        self._report = Report(self.token, *times, has_written, deadline.ended_by, Moment(deadline.at, deadline.wall_at))
         with suppress(OSError):
             self._file.reports.write(self._report, self._slot)
             return True

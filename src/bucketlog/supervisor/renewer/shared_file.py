@@ -98,6 +98,7 @@ class Report(Struct, frozen=True, array_like=True):
     seen_open_at: Moment
     has_written: bool
     ended_by: str | None
+    renewed_until: Moment = Moment(0.0, 0.0)  # unlike the rest, by renewals after a lapse too
 
 
 class Pulse(Struct, frozen=True):
