@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from contextvars import Context
 
@@ -159,6 +159,24 @@ def test_cancelling_one_job_refuses_only_the_bare_threads_that_may_have_had_its_
     assert saved == {"early": False, "own": True, "pool": True, "late": True, "listener": True}
     assert db.jobs.show("load").state == "done"
     assert is_saved(db) and not unlabelled(is_saved, db)
+
+
+@pytest.mark.parametrize("ending", ["timeout", "stop"])
+def test_the_caller_of_a_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, ending):
+    control, is_over, saved = bucketlog.WorkControl(), threading.Event(), Future()
+
+    def job(_):
+        if ending == "stop":
+            control.stop()
+        is_over.wait(120)
+        saved.set_result(is_saved(db))
+
+    db.jobs.submit("slow")
+    slow = bucketlog.JobDefinition(function=job, timeout=1 if ending == "timeout" else None)
+    db.work({"slow": slow}, control=control, on_event=lambda event: event.kind == "started" or control.stop())
+    assert is_saved(db)
+    is_over.set()
+    assert not saved.result() and is_saved(db)
 
 
 @virtual

@@ -12,6 +12,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.handoff.line import address_of
+from bucketlog.leases import holder_files
 from bucketlog_lab.store import Fault
 
 # `put` tries to put `k`, and prints how that ended.
@@ -102,6 +103,19 @@ def test_a_patched_method_that_was_looked_up_before_gc_freeze_and_the_first_leas
     assert outcomes(main) == ["refused"]
 
 
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_worker_that_an_unwrapped_submit_starts_in_one_block_is_under_the_others_too(outcomes, method):
+    main = f"""
+    from concurrent.futures import ProcessPoolExecutor
+    submit = ProcessPoolExecutor(1, multiprocessing.get_context({method!r})).submit
+    with db.lease("outer"):
+        submit(int).result()
+        with lost_block():
+            submit(put).result()
+    """
+    assert outcomes(main) == ["refused"]
+
+
 @pytest.mark.parametrize("opens_first", [True, pytest.param(False, marks=ON_LINUX)])
 def test_a_worker_that_began_before_the_block_and_is_fed_through_a_pipe_is_fenced(outcomes, opens_first):
     main = """
@@ -176,7 +190,7 @@ def test_the_orphan_of_a_killed_holder_writes_only_until_the_grant_closes(outcom
         db.break_lease("x")
     holder.stdin.close()
     """
-    assert outcomes(main) == ["saved", "refused"]
+    assert outcomes(main) == ["saved", "refused"] and " delete /" in outcomes.errors
 
 
 def test_a_program_is_fenced_only_on_the_store_whose_lease_was_lost(outcomes, url, tmp_path):
@@ -333,6 +347,19 @@ def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):
     """
     path, lines, deadline_files = outcomes(main)
     assert int(lines) < 60 and deadline_files == "0" and not os.path.exists(path)
+
+
+def test_a_new_holder_clears_away_only_the_files_of_dead_ones_and_the_empty_ones_first(tmp_path, monkeypatch):
+    monkeypatch.setattr(holder_files, "FOLDERS", [str(tmp_path)])
+    monkeypatch.setattr(holder_files, "_MOST_FILES", 4)
+    loss, nothing = holder_files.LatestLoss("store", "x", 1), holder_files.Unlisted(0)
+    lines = {"a": nothing, "b": loss, "c": loss, "d": nothing, "e": nothing, "f": nothing}
+    files = {holder: holder_files.HolderFile(holder, []) for holder in lines}
+    for holder, line in lines.items():
+        files[holder].write(line)
+        if holder in "bcde":
+            files[holder].disown()
+    assert [holder for holder in lines if holder_files.read_listing(holder)] == list("abcf")
 
 
 CLOSED_IN_ITS_RELEASE = """

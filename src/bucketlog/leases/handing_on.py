@@ -38,6 +38,7 @@ from bucketlog.leases.wrapping import Function, wrap_method
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
 _JOBLIBS_POOL: Final = "joblib.externals.loky.process_executor"  # it keeps its workers from one block to the next
+_PROCESS_POOLS: Final = "concurrent.futures.process", "multiprocessing.pool", _JOBLIBS_POOL
 
 
 def wrap_standard_library() -> None:
@@ -280,5 +281,9 @@ def _inherit(label: Label) -> None:
 
 
 def _start_process(original: Function, process: Any) -> None:
+    """A pool's worker gets no label even from a `submit` that is not wrapped, since it will do anyone's work."""
     process._bucketlog_leases = _Inheritance()
-    original(process)
+    if getattr(getattr(process, "_target", None), "__module__", "") in _PROCESS_POOLS:
+        _run_for(Origin(starts_worker=True), original, process)
+    else:
+        original(process)

@@ -20,15 +20,17 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import LeaseLost
+from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases.ancestry import ancestors_of, own_id, pid_of
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder_files import Hold, HolderFile, Line, Listed, Listing, read_listing
 from bucketlog.leases.notes import is_abandoned
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import ReleaseWait
+from bucketlog.protocol.records import version_of
 
 HOLDERS_VARIABLE: Final = "BUCKETLOG_HOLDERS"
 UNFENCED: Final = 1 << 62  # as a number of losses: none of the holder's leases applies
@@ -153,7 +155,7 @@ class HoldersFence:
 
     async def goes_on_after(self, generation: int) -> bool:
         """Also true if it waited and the same grant turned out to have been renewed."""
-        if self._lease is None:
+        if self._lease is None or self._lease.hold is Hold.LOST:
             return False
         block, store_id, has_waited = self._lease.block, self._lease.store_id, self._lease.hold is Hold.SUSPENDED
         wait = ReleaseWait(self._checkout)
@@ -166,7 +168,11 @@ class HoldersFence:
             if lease is None:
                 return True
             if lease.hold is Hold.HELD:
-                return has_waited or lease.generation != generation
+                if has_waited or lease.generation != generation:
+                    return True
+                if is_closed := self._is_closed():  # the holder may be dead. The next `check` says what to do
+                    self._lease = replace(lease, hold=Hold.LOST)
+                return is_closed
             if has_died or lease.hold is Hold.LOST or wait.is_over:
                 return False
             has_waited = True
@@ -176,6 +182,12 @@ class HoldersFence:
             elif await wait.finds(lease.release):
                 self._lease = None
                 return True
+
+    def _is_closed(self) -> bool:
+        with suppress(Error):
+            view = self._checkout.view()
+            return view.position.commit >= self.generation != version_of(view, self.key)
+        return False
 
 
 def _refusal_after_loss(holder: str, listing: Listing, store_id: str, heard: int) -> str:
