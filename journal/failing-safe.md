@@ -63,6 +63,9 @@ and systems other than Linux, which have only the variable. A dead holder's file
   leaves a block. After a second the write asks the log: before the deadline, in one lineage, only the holder removes a
   grant. A job's end cannot be judged so, since a runner also closes the grant of a cancelled job. A write that blocks an
   async runner's loop during a job's last commit waits two minutes, and is refused.
+- **A label can be wrong, where a missing one is safe.** A `submit` that was looked up before the first lease started its
+  worker with the label of whichever block came first, and another block's work then passed its lost lease. `Process.start`
+  now knows a pool's worker by its target.
 - **`os.putenv`.** To add a variable, the wrapper must pass a whole environment, and `os.environ` lacks what C has set.
   Without `ctypes` only a child can show it, so the wrapper runs `env -0` first.
 
