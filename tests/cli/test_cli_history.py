@@ -111,9 +111,9 @@ def test_log_says_where_the_history_ends(cli, teammate, mistake):
     teammate.snapshot()
     teammate.gc(keep_history=0)
     teammate.put("a", 6)
-    for words in ["--key", "other"], ["oth"], ["oth", "--since", "60d"], ["--until", "1h"]:
+    for words in ["--key", "other"], ["--key", "b"], ["oth"], ["oth", "--since", "60d"], ["--until", "1h"]:
         assert cli.error("log", *words, code=1)["error"] == "HistoryGone"
-    for words in ["--key", "a"], ["--key", "b"], ["--reverse", "-n", "1"]:
+    for words in ["--key", "a"], ["--reverse", "-n", "1"]:
         assert "no longer keeps the history through commit 2" in cli("log", *words).err
     assert cli("log", "--after", "2").err == cli("log", "-n", "1").err == ""
     with pytest.raises(HistoryGone):

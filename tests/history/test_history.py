@@ -222,13 +222,13 @@ async def test_dropped_history_is_never_given_as_an_empty_one(oldest_first):
     with World(tuning=ON_REQUEST) as world:
         db, dropped_at, kept_at = await store_with_dropped_history(world)
         filters = {"key": "old/k"}, {"prefix": "old/"}, {"author": "somebody"}, {"key": "both", "until": kept_at}
+        filters += {"key": "erased"}, {"prefix": "eras"}, {"key": "never written"}
         spans = {"since": dropped_at}, {"since": dropped_at, "key": "erased"}, {"until": dropped_at}
         for query in *filters, *spans:
             with pytest.raises(HistoryGone, match=r"through commit 2, .*--after 2"):
                 await db.log(**query, oldest_first=oldest_first)
         for query in filters:
             assert await db.log(**query, after=2) == await db.log(**query, since=kept_at) == []
-        assert await db.log(key="erased", oldest_first=oldest_first) == []
         assert [entry.commit for entry in await db.log(key="both", oldest_first=oldest_first)] == [4]
 
 

@@ -69,7 +69,10 @@ async def test_a_collected_record_is_gone_from_the_bucket_and_from_every_checkou
 
         await a.db.gc(keep_history=0)
         assert objects_with_secret(world) == files_with_secret(a.machine.path) == []
-        assert await a.db.log(key="token") == await follower.db.log(key="token", oldest_first=True) == []
+        for db, oldest_first in (a.db, False), (follower.db, True):
+            for key in "token", "never written":
+                with pytest.raises(bucketlog.HistoryGone):
+                    await anext(db.log(key=key, oldest_first=oldest_first))
         back = await world.start("away")
         await back.db.sync()
         await asyncio.sleep(60)

@@ -84,23 +84,17 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 raise
             self._dropped = DroppedHistory.of(await self._archive.refresh())  # collected under the reader
         self._require_kept_start()
-        if self._dropped and not self._has_matched and await self._may_match_only_dropped(self._dropped):
+        if self._dropped and not self._has_matched and self._may_match_only_dropped(self._dropped):
             raise self._dropped.error()
 
     def _require_kept_start(self) -> None:
         if self._dropped and -math.inf < self._query.since <= self._dropped.time:
             raise self._dropped.error()
 
-    async def _may_match_only_dropped(self, dropped: DroppedHistory) -> bool:
-        """Keys that hold no record have an empty log, since an erased one must look as if it was never written."""
-        query, wanted = self._query, self._wanted
-        if query.since > dropped.time:
-            return False
-        if query.author or query.until < math.inf:
-            return True
-        return wanted.is_narrow and await self._checkout.read(
-            lambda view: any(view.scan(wanted.start, wanted.end)), None
-        )
+    def _may_match_only_dropped(self, dropped: DroppedHistory) -> bool:
+        query = self._query
+        is_filtered = self._wanted.is_narrow or bool(query.author) or query.until < math.inf
+        return is_filtered and query.since <= dropped.time
 
     async def _rounds_to_read(self, head: Head) -> tuple[int, int]:
         query, index, through = self._query, head.index, head.position.round
