@@ -100,9 +100,7 @@ async def test_a_server_that_was_renamed_is_listed_by_force_and_the_log_says_so(
         with pytest.raises(NotLive):
             await db.endpoints(add=[THIRD_NAME], force=True)
         assert await db.endpoints(add=[FAR], force=True) == [OWN, FAR] and await takes_writes(world, FAR)
-        assert any(
-            commit.message.endswith(f"{FAR}, by force") for commit in [each async for each in db.log(system=True)]
-        )
+        assert any(commit.message.endswith(f"{FAR}, by force") for commit in [each async for each in db.log()])
 
 
 @pytest.mark.parametrize("url", [NEW, BACKUP])

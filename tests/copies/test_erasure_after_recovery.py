@@ -5,14 +5,16 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
+from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
 from upkeep_helpers import fill, joined_records, records, spares_in
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.history import erasures
 from bucketlog.protocol import names
 from bucketlog.protocol.places import backup_head
+from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -301,10 +303,11 @@ async def test_remains_that_may_be_another_stores_are_not_deleted():
     with World() as world:
         a, place = await backed_up(world)
         place.delete("head")
+        place.write(foreign := names.spare(b"stranger", 1, bytes(8)), SECRET.encode())
         await a.run(erase(a.db))
         world.bucket.objects.clear()
         assert "gc --keep-history 0" in (await recover_to(a, BACKUP, force=True)).finding
-        assert holding(place)
+        assert holding(place) == [foreign]
 
 
 @virtual
@@ -455,3 +458,113 @@ async def test_a_recovery_at_a_place_that_the_store_moved_from_drops_its_old_pos
         assert post in holding(world.bucket)
         await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
         assert not holding(world.bucket)
+
+
+@virtual
+async def test_a_third_recovery_at_the_place_that_the_first_closed_drops_what_was_erased_since():
+    with World() as world:
+        a, place = await recovered_away(world), world.bucket.place(NEW)
+        await a.run(erase(a.db))
+        place.delete("head")
+        await recover_to(a, None)
+        place.objects.clear()
+        await recover_to(a, HOME)
+        assert not holding(world.bucket)
+        await (await start_at(world, "c", HOME)).db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("way_back", ["move", "recover"])
+@virtual
+async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_lost(way_back):
+    with World() as world:
+        (a, _), place = await backed_up(world), world.bucket.place(NEW)
+        await a.run(a.db.move(NEW))
+        await a.run(erase(a.db))
+        place.delete("head")
+        await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
+        place.objects.clear()
+        await recover_to(a, HOME if way_back == "recover" else THIRD)
+        if way_back == "move":
+            mover = await start_at(world, "mover", THIRD)
+            await mover.run(mover.db.move(HOME))
+        assert not holding(world.bucket)
+        await (await start_at(world, "c", HOME)).db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("is_head_lost", [False, True])
+@pytest.mark.parametrize("is_erased", [False, True])
+@virtual
+async def test_a_recovery_after_a_rollback_drops_only_what_was_erased_since(is_erased, is_head_lost):
+    with World() as world:
+        a, _ = await backed_up(world)
+        await asyncio.sleep(5)
+        earlier = dict(world.bucket.objects)
+        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        if is_head_lost:
+            world.bucket.delete("head")
+        await recover_to(a, None)
+        assert bool(holding(world.bucket)) != is_erased
+        assert list(await joined_records(world)) == ["kept"]
+
+
+@pytest.mark.parametrize("cut_off", ["between the snapshot and the collection", "before its pruning"])
+@virtual
+async def test_a_recovery_onto_a_backup_that_was_cut_off_around_an_erasure_drops_what_was_erased(cut_off):
+    with World() as world:
+        a, place = await backed_up(world)
+        await a.db.delete("token")
+        await a.db.snapshot()
+        await a.db.put("later", 1)
+        await a.run(a.db.backup(BACKUP))
+        await a.run(a.db.gc(keep_history=0))
+        if cut_off == "before its pruning":
+            before = dict(place.objects)
+            await a.run(a.db.backup(BACKUP))
+            place.objects = before | place.objects
+        else:
+            place.write("head", backup_head(a.db._checkout.store_id))
+        world.bucket.objects.clear()
+        await recover_to(a, BACKUP)
+        assert not holding(place)
+
+
+@virtual
+async def test_a_recovery_drops_what_an_earlier_try_uploaded_before_an_erasure():
+    with World() as world:
+        (a, _), place = await backed_up(world), world.bucket.place(NEW)
+        failing = place.inject("internal", "PUT", "head", when=lambda _: "head" in place.objects)
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(a, NEW, force=True, timeout=3)
+        place.heal(failing)
+        await a.run(erase(a.db))
+        world.bucket.objects.clear()
+        assert holding(place)
+        await recover_to(a, NEW)
+        assert not holding(place)
+
+
+@pytest.mark.parametrize("loss", ["head", "everything"])
+@virtual
+async def test_a_recovery_onto_a_backup_drops_what_a_release_that_made_no_note_has_erased(loss, monkeypatch):
+    with World() as world:
+        a, place = await backed_up(world)
+        monkeypatch.setattr(erasures, "noting", lambda _: Writes())
+        await a.run(erase(a.db))
+        world.bucket.delete("head") if loss == "head" else world.bucket.objects.clear()
+        await recover_to(a, BACKUP)
+        assert not holding(place)
+
+
+@virtual
+async def test_a_recovery_in_place_keeps_the_history_since_an_erasure():
+    with World() as world:
+        a, _ = await backed_up(world)
+        await a.run(erase(a.db))
+        await fill(a.db, 3)
+        await asyncio.sleep(5)
+        before = set(world.bucket.keys("lineages/"))
+        world.bucket.delete("head")
+        assert "erased" not in (await recover_to(a, None)).finding.lower()
+        assert before <= set(world.bucket.keys("lineages/"))

@@ -5,8 +5,9 @@ import asyncio
 import pytest
 from upkeep_helpers import ON_REQUEST, joined_records, recover
 
-from bucketlog import Conflict, Diverged, HistoryGone
-from bucketlog_lab.simulation import virtual
+from bucketlog import Conflict, Diverged, HistoryGone, InvalidInput
+from bucketlog.resets import recovery
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 YEAR_S = 365 * 86400
@@ -60,3 +61,40 @@ async def test_a_recovery_under_a_wrong_date_jumps_by_a_billion_and_keeps_to_fif
         world.bucket.clock_error_s = error_s
         assert before + 10**9 < await recover_and_write(world, a) < 10**15
         assert set(await joined_records(world)) == {"shared", "k"}
+
+
+@pytest.mark.parametrize("is_number_given_again", [False, True])
+@virtual
+async def test_its_lineage_shows_that_a_commit_was_lost_with_two_recoveries(is_number_given_again, monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await a.db.put("shared", 1)
+        await b.db.put("later", 1)
+        for _ in range(2):
+            await recover_and_write(world, a)
+        lost = await a.db.put("lost", 1)
+        if is_number_given_again:  # as when the dates fall just so
+            monkeypatch.setattr(recovery, "lowest_commit", lambda *_: lost.commit - 2)
+        assert (await recover_and_write(world, b) == lost.commit) == is_number_given_again
+        began_at = true_time()
+        with pytest.raises(HistoryGone, match=lost.lineage):
+            await b.db.sync(lost.commit, lineage=lost.lineage)
+        assert true_time() - began_at < 1
+
+
+@virtual
+async def test_a_commit_is_found_by_its_lineage_through_rewinds_and_recoveries():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        saved = [await a.db.put("k", 1), await a.db.put("k", 2), await a.db.rewind(1), await a.db.put("k", 3)]
+        await b.db.sync()
+        lost = await a.db.put("lost", 1)
+        await recover_and_write(world, b)
+        for each in *saved, await b.db.put("k", 4):
+            assert (await b.db.sync(each.commit, lineage=each.lineage)).commit >= each.commit
+        for commit, lineage in (lost.commit, lost.lineage), (1, lost.lineage), (4, saved[0].lineage):
+            with pytest.raises(HistoryGone):
+                await b.db.sync(commit, lineage=lineage)
+        for commit, lineage in (None, lost.lineage), (1, ""), (1, "xyz"), (1, 7):
+            with pytest.raises(InvalidInput):
+                await b.db.sync(commit, lineage=lineage)

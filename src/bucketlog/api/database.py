@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 import os
+import re
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
@@ -42,7 +43,7 @@ from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.job_clock import current_clock
 from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
-from bucketlog.protocol.divergence import require_kept
+from bucketlog.protocol.divergence import require_kept, require_lineage
 from bucketlog.protocol.documents import (
     encode_key,
     encode_text,
@@ -69,6 +70,7 @@ if TYPE_CHECKING:
     from bucketlog.leases.regaining import Holding
 
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
+_LINEAGE = re.compile("[0-9a-fA-F]{16}")
 _MOST_POLLS_PER_S = 1_000_000
 
 _UNPIN_EVERY_S = 15.0
@@ -151,12 +153,27 @@ class AsyncDatabase(AsyncWrites):
         """
         return PendingRead(self, lambda view: view, at, (*key_range(), False, None))
 
-    async def sync(self, to: int | None = None) -> Position:
-        """The position, confirmed now. With `to`, it waits up to the timeout for that commit."""
+    async def sync(self, to: int | None = None, *, lineage: str | None = None) -> Position:
+        """The position, confirmed now. With `to`, it waits up to the timeout for that commit.
+
+        It raises `HistoryGone` if a recovery left that out. Give its `lineage` too, and no other can pass for it.
+        """
         checkout = self._checkout
         if to is not None:
             require_commit_number(to, "commit to wait for")
+        if lineage is not None and not (to is not None and isinstance(lineage, str) and _LINEAGE.fullmatch(lineage)):
+            raise InvalidInput("A lineage is 16 hex digits, as a saved write gives it, and needs a commit to wait for.")
         position = await checkout.sync()
+
+        async def require_in_log() -> None:
+            if to is not None and (lineage is not None or position.commit > max(to, RECOVERY_GAP)):
+                lineages = (await checkout.head()).index.lineages
+                if lineage is not None:
+                    require_lineage(to, bytes.fromhex(lineage), lineages)
+                require_kept(to, lineages)
+
+        if lineage is not None and to is not None and position.commit < to:  # which might never come
+            await require_in_log()
         left_s = checkout.env.patience(checkout.timeout_s)
         while to is not None and position.commit < to:
             if not (remaining_s := left_s()):
@@ -165,8 +182,7 @@ class AsyncDatabase(AsyncWrites):
                     f"{position.commit}. Check the number, or wait longer with a larger timeout."
                 )
             position = await checkout.wait_for_round(position.round, remaining_s)
-        if to is not None and position.commit > max(to, RECOVERY_GAP):
-            require_kept(to, (await checkout.head()).index.lineages)
+        await require_in_log()
         return Position.of(position)
 
     def follow(self) -> AsyncStream[Position]:

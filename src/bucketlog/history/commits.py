@@ -13,6 +13,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.erasures import ERASED_KEY
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
@@ -23,9 +24,11 @@ from bucketlog.local.merge import cut
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.outlines import FIRST_KEYS
+from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.records import SYSTEM, Changes, show_key
 
 _LISTED_IMPORTS = 10_000
+_SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY}  # which people change, so the log shows them
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 
@@ -145,7 +148,7 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
-            is_for_users = max(own.keys, default=b"") < SYSTEM or own.keys == [HISTORY_KEY]
+            is_for_users = max(own.keys, default=b"") < SYSTEM or _SETTINGS.issuperset(own.keys)
             if count or (not wanted.is_narrow and (query.system or is_for_users)):
                 about = number, lineage, frame.time, note.author, note.message
                 commits.append(Commit(*about, "commit", users, system, is_partial=outline is not None, count=count))

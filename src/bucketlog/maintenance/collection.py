@@ -26,7 +26,7 @@ from bucketlog.checkout import (
     spares_of_unsealed,
 )
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.history import setting
+from bucketlog.history import erasures, setting
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
@@ -207,8 +207,13 @@ class _Collector:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
+        notes = [setting.noting(self._history_s)] * self._changes_setting
+        last_round = self._oldest.position.round
+        if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
+            notes.append(erasures.noting(last_round))
+            news = news or [f"erase what is left from before commit {self._oldest.commit}"]
         if news:  # an edit takes no commit, so it would not show in the log
-            writes = setting.noting(self._history_s) if self._changes_setting else Writes()
+            writes = Writes([key for it in notes for key in it.keys], [value for it in notes for value in it.values])
             await self._commit(Request(writes, message=f"gc: {', and '.join(news)}"))
             self._done.append("was announced in the log")
         if self._changes_setting:

@@ -104,6 +104,22 @@ def require_kept(commit: int, lineages: list[Lineage]) -> None:
             return
 
 
+def require_lineage(commit: int, lineage: bytes, lineages: list[Lineage]) -> None:
+    """A recovery may give the numbers of one that was lost whole, but never its lineage."""
+    ids = [each.id for each in lineages]
+    if lineage not in ids:
+        raise HistoryGone(
+            f"Nothing shows that the log has commit {commit}: it does not know lineage {lineage.hex()}",
+            advice="If a recovery has left that out, have its write made again.",
+        )
+    own, *later = lineages[ids.index(lineage) :]
+    if commit < own.commit or any(each.fork and each.fork.commit < commit for each in later[:1]):
+        raise HistoryGone(
+            f"Lineage {lineage.hex()} has no commit {commit} in this log",
+            advice="If a recovery has left it out, have its write made again.",
+        )
+
+
 def _may_be_forgotten(held: Position, lineages: list[Lineage]) -> bool:
     """A recovery that had no index may not have known the oldest lineages."""
     was_recovered = any(lineage.cause == "recover" for lineage in lineages)

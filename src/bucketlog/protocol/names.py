@@ -83,6 +83,11 @@ def round_of(key: str) -> int | None:
     return int(found[1] or found[2] or found[3] or found[4]) if found else None
 
 
+def lineage_of(key: str) -> bytes:
+    """Of an object under `lineages/` that is named by a round."""
+    return bytes.fromhex(key.split("/")[1])
+
+
 def named_from(key: str, floor: int) -> bool:
     """Whether collection under `floor` leaves this object alone, so that a head may begin to refer to it."""
     round = round_of(key)

@@ -13,9 +13,11 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_of, pack, unpack, unwrap_first, wrap
+from bucketlog.protocol.records import SYSTEM
 
 STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in for `head` after a double swap
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
+HOME_KEY: Final = SYSTEM + b"home"  # the record that has a copy of the home
 AMAZON: Final = "AWS"  # how the empty endpoint is shown and given
 
 _SEPARATOR: Final = ", "

@@ -1,52 +1,84 @@
-"""A recovery onto a copy must not bring back what the store has erased since the copy was made."""
+"""A place that the store goes back to must not keep what the store has erased since. Collection would not delete it,
+since it spares whatever a recovery left behind.
+"""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Mapping
 from contextlib import suppress
+
+from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Missing, logger
 from bucketlog.checkout import Checkout, read_collected_rounds
-from bucketlog.errors import Corrupt, Diverged, JoinRefused, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, JoinRefused, Unavailable, Unfinished
+from bucketlog.history.erasures import erased_through
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.resets.standing import examine
 
 
-def holds_erased(copy: Head, history_round: int, kept_since: float) -> bool:
-    """Whether it may hold history that the store dropped before its time. The store's begins at `history_round`."""
-    later = (ref.position.time for ref in copy.index.snapshots if ref.position.round >= history_round)
-    return copy.index.history_round < history_round and next(later, math.inf) > kept_since
+class Dropped(Struct, frozen=True):
+    """The history that the store has let go."""
+
+    erased: int  # the last round of it, by the store's own note
+    collected: int  # by the trail, which also shows a shortened history, and the erasures of releases that made no note
+    kept_since: float  # a collection of what is older than this erases nothing
+
+    def is_held_by(self, rounds: Mapping[str, int], copy: Head | None) -> bool:
+        """Of a place with those objects, and that last `head`. An erasure there would have left none of its history."""
+        began = copy.index.history_round if copy else max(rounds.values(), default=math.inf)
+        if began < self.erased or any(_ends_by(self.erased, key, round) for key, round in rounds.items()):
+            return True
+        later = (
+            ref.position.time for ref in (copy.index.snapshots if copy else ()) if ref.position.round >= self.collected
+        )
+        return began < self.collected and next(later, math.inf) > self.kept_since
 
 
-async def ends_on_another_branch(
-    client: BucketClient, last_round: int, noted: list[Lineage], passed: Iterable[bytes]
-) -> bool:
-    """Whether its newest object is of a round that a noted recovery jumped over, or of one that the store never met."""
-    forks = [each.fork for each in noted if each.fork and each.cause == "recover"]
-    rounds, end_marks = await _rounds_below(client, last_round + 1), list(map(names.spare_after, forks))
-    newest = max((key for key in rounds if key not in end_marks), key=rounds.__getitem__, default=None)
-    if not (forks and newest):
+def _ends_by(last: int, key: str, round: int) -> bool:
+    """A later snapshot or round may refer to an older part or attachment."""
+    if "/parts/" in key or "/attachments/" in key:
         return False
-    is_jumped_over = any(fork.round < rounds[newest] < fork.round + RECOVERY_GAP for fork in forks)
-    is_known = bytes.fromhex(newest.split("/")[1]) in [*passed, *(each.id for each in noted)]
-    return is_jumped_over or (rounds[newest] >= RECOVERY_GAP and not is_known)
+    return round < last if "/snapshots/" in key else 0 < round <= last
 
 
-async def last_round_at(client: BucketClient, held_round: int) -> int | None:
-    """By the names of its objects. Those past the local copy have been read, or are an unfinished recovery's."""
-    rounds = (names.round_of(entry.key) for entry in await client.whole_listing(names.LINEAGES))
-    return max((round for round in rounds if round is not None and round <= held_round), default=None)
+class Purge(Struct, frozen=True):
+    """What a recovery deletes at its place, once it has landed and so refers to nothing older."""
+
+    first_round: int
+    lineages: Collection[bytes] | None = None  # at a place that may also hold another store's objects
+
+    def takes(self, key: str, round: int) -> bool:
+        is_ours = self.lineages is None or (key.startswith(names.LINEAGES) and names.lineage_of(key) in self.lineages)
+        return is_ours and round >= self.first_round
+
+    async def run(self, client: BucketClient, floor: int) -> None:
+        try:
+            rounds = await rounds_below(client, floor) | await rounds_below(client, floor, names.INBOX)
+            await client.delete([key for key, round in rounds.items() if self.takes(key, round)])
+        except Unavailable as error:
+            raise Unfinished(
+                f"The store is recovered, but {client.bucket.url} may still hold erased values. {error.problem}",
+                advice="Run `bucketlog gc --keep-history 0` there.",
+            ) from error
 
 
-async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:
+def plan_purge(dropped: Dropped, rounds: Mapping[str, int], copy: Head | None, held_round: int) -> Purge | None:
+    """For a recovery from that round, at a place with those objects and that last `head`."""
+    if dropped.is_held_by({key: round for key, round in rounds.items() if round <= held_round}, copy):
+        return Purge(0)
+    unfinished = Purge(held_round + RECOVERY_GAP // 2)  # an earlier try may be from before the erasure
+    return unfinished if dropped.erased and any(map(unfinished.takes, rounds, rounds.values())) else None
+
+
+async def kept_by_move(client: BucketClient, forward: Forward, rounds: Mapping[str, int]) -> Head | None:
     """The last `head` of a place that the store has moved from. A recovery that closes a place keeps no such copy."""
-    for entry in await client.whole_listing(names.LINEAGES):
-        if "/heads/" in entry.key and names.round_of(entry.key) == forward.round:
+    for key, round in rounds.items():
+        if "/heads/" in key and round == forward.round:
             with suppress(Missing, Corrupt):
-                body = await client.read(entry.key, bytes)
+                body = await client.read(key, bytes)
                 if forward_in(body) == forward and (head := handover_in(body).head):
                     return HeadBytes(head).whole()
     return None
@@ -55,28 +87,22 @@ async def kept_by_move(client: BucketClient, forward: Forward) -> Head | None:
 async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Head) -> None:
     """For a move back, by a store that has been recovered since, and so refers to nothing that it left there.
 
-    Collection would spare it all as that recovery's, though no erasure since has reached it. But it may be the last
-    copy of commits that a recovery left out.
+    Unless it has been erased, that stays: it may be the last copy of commits that a recovery left out.
     """
-    forward = (await examine(client)).forward
-    if not (forward and forward.round < recovered_at(ours)):
+    forward, at = (await examine(client)).forward, ours.position
+    if not (
+        forward and forward.round < recovered_at(ours) and (rounds := await rounds_below(client, forward.round + 1))
+    ):
         return
-    left, doomed_from = await kept_by_move(client, forward), math.inf
-    with suppress(Diverged, Corrupt, Missing):
-        is_reached = left is not None and await checkout.is_proven_prefix(left.position, ours)
-        collected = await read_collected_rounds(checkout.client, checkout.store_id)
-        if any(forward.round < round <= ours.position.round for round in collected):
-            doomed_from = 0
-        elif left and is_reached:
-            doomed_from = recovered_at(left)
-    rounds = await _rounds_below(client, forward.round + 1)
-    doomed = [key for key, round in rounds.items() if round >= doomed_from]
-    await client.delete([key for key in doomed if "/heads/" not in key])
-    await client.delete([key for key in doomed if "/heads/" in key])  # last, since a rerun needs it
-    if len(doomed) < len(rounds):
+    collected = [round for round in await read_collected_rounds(checkout.client, at.store_id) if round <= at.round]
+    dropped = Dropped(await checkout.read(erased_through, None), max([0, *collected]), at.time - ours.index.history_s)
+    if dropped.is_held_by(rounds, await kept_by_move(client, forward, rounds)):
+        await client.delete([key for key in rounds if "/heads/" not in key])
+        await client.delete([key for key in rounds if "/heads/" in key])  # last, since a rerun needs it
+    else:
         logger.warning(
-            "%s keeps objects from before a recovery, which may hold commits that it left out, and ERASED values. "
-            "To delete them, run `bucketlog gc --keep-history 0` after the move.",
+            "%s keeps objects from before a recovery, which may hold commits that it left out, or values that a "
+            "release before 0.3.0 ERASED. To delete them, run `bucketlog gc --keep-history 0` after the move.",
             client.bucket.url,
         )
 
@@ -86,7 +112,7 @@ async def require_no_earlier_try(client: BucketClient, forward: Forward | None, 
     if not (floor := recovered_at(ours)):
         return
     opened_at = forward.round + 1 if forward else -1  # an end mark is named like that round's spare
-    for key, round in (await _rounds_below(client, floor)).items():
+    for key, round in (await rounds_below(client, floor)).items():
         if round > opened_at or (round == opened_at and "/segments/" not in key):
             raise JoinRefused(
                 f"{client.bucket.url} holds an unfinished copy from before the store was recovered, which may have "
@@ -95,7 +121,8 @@ async def require_no_earlier_try(client: BucketClient, forward: Forward | None, 
             )
 
 
-async def _rounds_below(client: BucketClient, floor: int, prefix: str = names.LINEAGES) -> dict[str, int]:
+async def rounds_below(client: BucketClient, floor: float, prefix: str = names.LINEAGES) -> dict[str, int]:
+    """The objects that are named by such a round, with it."""
     keys = [entry.key for entry in await client.whole_listing(prefix)]
     return {key: round for key in keys if (round := names.round_of(key)) is not None and round < floor}
 
@@ -104,15 +131,3 @@ def recovered_at(head: Head) -> int:
     """The round of the recovery with which its history begins, or 0."""
     recoveries = [lineage.commit for lineage in head.index.lineages if lineage.cause == "recover"]
     return head.index.history_round if head.index.snapshots[0].reset_commit in recoveries else 0
-
-
-async def delete_between(client: BucketClient, first_round: int, floor: int) -> None:
-    """For a recovery that has landed, and so refers to nothing that is named below its floor."""
-    try:
-        rounds = await _rounds_below(client, floor) | await _rounds_below(client, floor, names.INBOX)
-        await client.delete([key for key, round in rounds.items() if round >= first_round])
-    except Unavailable as error:
-        raise Unfinished(
-            f"The store is recovered, but {client.bucket.url} may still hold values that were erased. {error.problem}",
-            advice="Run `bucketlog gc --keep-history 0` there.",
-        ) from error

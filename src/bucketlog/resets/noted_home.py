@@ -1,22 +1,18 @@
 """A copy among the records of the store's home, made when its endpoints change: followers seldom read the index."""
 
-from typing import Final
-
 from msgspec import json
 
 from bucketlog.checkout import Checkout, recall_whereabouts
-from bucketlog.protocol.places import Home
-from bucketlog.protocol.records import SYSTEM, Writes
-
-_KEY: Final = SYSTEM + b"home"
+from bucketlog.protocol.places import HOME_KEY, Home
+from bucketlog.protocol.records import Writes
 
 
 def noting(home: Home) -> Writes:
-    return Writes([_KEY], [json.encode(home)])
+    return Writes([HOME_KEY], [json.encode(home)])
 
 
 def remembered_home(checkout: Checkout) -> Home | None:
     """What stands in for the home that a lost `head` named."""
-    known, entry = recall_whereabouts(checkout.folder), checkout.view().get(_KEY)
+    known, entry = recall_whereabouts(checkout.folder), checkout.view().get(HOME_KEY)
     home, noted = known and known.home_for(checkout.bucket), entry and json.decode(entry[0], type=Home)
     return home.listing(noted.endpoints) if home and noted and noted.id == home.id else home or None

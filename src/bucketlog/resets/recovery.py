@@ -1,6 +1,7 @@
 """Starts a new lineage from a verified checkout: where `head` was lost or rolled back, or at another place."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from functools import partial
@@ -29,6 +30,7 @@ from bucketlog.checkout import (
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.history import setting
+from bucketlog.history.erasures import erased_through
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
@@ -40,14 +42,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
-from bucketlog.resets.erased import (
-    delete_between,
-    ends_on_another_branch,
-    holds_erased,
-    kept_by_move,
-    last_round_at,
-    recovered_at,
-)
+from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
@@ -135,11 +130,11 @@ class _Recovery:
         self._findings: list[str] = []
         self._was_old_format = not ((status := checkout.status()) and status.origins)
         self._history_round = status.history_round if status else 0
-        self._is_erasing = False  # the copy that it replaces
+        self._purge: Purge | None = None
+        self._on_erasures = ""  # for the report
         self._is_dry_run = dry_run
         self._waited = True  # for spares, at `_held`
         self._emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
-        self._spared_below = 0  # what an earlier recovery left in that copy
 
     async def survey_here(self) -> Standing:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
@@ -168,6 +163,7 @@ class _Recovery:
             )
         await self._take([place])
         self._require_not_left([place])
+        await self._plan_purge(place)
         return found
 
     async def _look_here(self, remembered: Home | None) -> Place:
@@ -220,10 +216,7 @@ class _Recovery:
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
         if target.copy_of and found.head:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
-        try:
-            await self._note_erasures(to, target)
-        except Unavailable as error:
-            self._do_without(error)
+        await self._plan_purge(target)
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
             self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
@@ -308,9 +301,10 @@ class _Recovery:
                 with suppress(Error):  # any later command finishes it
                     note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
-            if self._is_erasing and self._left_out.commit is None:
-                await delete_between(client, self._spared_below, start.round)
-                report = replace(report, replaced_head=None)
+            if self._purge and self._left_out.commit is None:
+                await self._purge.run(client, start.round)
+                if (kept := report.replaced_head) and self._purge.takes(kept, held.round):
+                    report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
     @property
@@ -393,38 +387,35 @@ class _Recovery:
                 advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
                 raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
 
-    async def _note_erasures(self, to: BucketClient, target: Place) -> None:
-        if target.is_live:
-            return
-        held, forward = self._held, target.found.forward
-        copy = target.last_head or (await kept_by_move(to, forward) if forward else None)
-        last = copy.position.round if copy else forward.round if forward else await last_round_at(to, held.round)
-        if last is None:
-            return
-        collected_round = await self._collected_round()
-        known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
-        history_round = max([self._history_round, collected_round, *known])
-        if holds_erased(copy, history_round, held.time - self._history_s()) if copy else last < history_round:
-            began = copy.index.history_round if copy else last
-            is_spent = began < collected_round
-            # A recovery also starts the history again: far above what it went on from, but just above a rival.
-            if not is_spent and began < history_round < began + RECOVERY_GAP:
-                noted = noted_in(self._checkout.view())
-                is_spent = not await ends_on_another_branch(to, last, noted, self._salvage.ancestry.lineages)
-            if copy and not is_spent:  # a later recovery hides any erasure, so only what the store has passed may go
-                is_proven = target.copy_of and not self._left_out.is_in_doubt(copy, held)
-                is_spent = bool(is_proven or self._salvage.ancestry.has(last, copy.position.chain))
-                self._spared_below = recovered_at(copy)
-            self._is_erasing = is_spent and target.found.store_id == held.store_id and self._left_out.commit is None
-            if self._is_erasing:
-                but = ", but for any that an earlier recovery left there" * bool(self._spared_below)
-                self._findings.append(
-                    f"The store may have erased values since that copy was made, so its objects are deleted{but}."
-                )
-            if self._spared_below or not self._is_erasing:
-                self._findings.append(
-                    "That copy may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
-                )
+    async def _plan_purge(self, target: Place) -> None:
+        """The client must be at that place."""
+        client, held, forward = self._client, self._held, target.found.forward
+        erased, collected, began = erased_through(self._checkout.view()), 0, 0
+        try:
+            if self._is_elsewhere and not target.is_live:
+                known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
+                began = max([self._history_round, collected := await self._collected_round(), *known])
+                collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
+            rounds = await rounds_below(client, math.inf) if erased or began else {}
+            copy = target.last_head or (await kept_by_move(client, forward, rounds) if forward else None)
+        except Unavailable as error:
+            return self._do_without(error)
+        dropped = Dropped(erased, collected, held.time - self._history_s())
+        purge = plan_purge(dropped, rounds, copy, held.round)
+        if purge and self._is_elsewhere and not (target.found.store_id or self._predecessors.has_met_target):
+            noted = [each.id for each in noted_in(self._checkout.view())]
+            purge = replace(purge, lineages={*noted, *self._salvage.ancestry.lineages})
+        if purge and self._left_out.commit is None:
+            self._purge = purge
+            self._on_erasures = (
+                " The store may have erased values that this place still holds, so its older objects are deleted."
+            )
+            rounds = {key: round for key, round in rounds.items() if not purge.takes(key, round)}
+            copy = copy if purge.first_round else None
+        if plan_purge(replace(dropped, collected=began), rounds, copy, held.round):
+            self._on_erasures += (
+                " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
+            )
 
     async def _collected_round(self) -> int:
         """With `head` lost, only the trail tells a checkout of a collection that it slept through."""
@@ -472,6 +463,7 @@ class _Recovery:
         salvaged = held.commit - self._began_at.commit
         finding = (
             " ".join(self._findings if self._is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
+            + self._on_erasures
             + (f" {self._left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")

@@ -78,7 +78,7 @@ class Salvage:
         self._surveyed[self._client.bucket.url, self._client.bucket.endpoint] = named
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
-            lineage = bytes.fromhex(key.split("/")[1])
+            lineage = names.lineage_of(key)
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
 
         def may_have_news(key: str) -> bool:

@@ -62,11 +62,14 @@ async def join(session: Session) -> None:
     console.done(position, f"Joined {args.url} at commit {position.commit}, in {workspace}.")
 
 
-@takes(Option("--to COMMIT", "wait, up to the timeout, until this commit has arrived", type=whole_number))
+@takes(
+    Option("--to COMMIT", "wait, up to the timeout, until this commit has arrived", type=whole_number),
+    Option("--lineage ID", "that commit's, as --json gave it, so that no other with its number passes for it"),
+)
 async def sync(session: Session) -> None:
     async with session.open(follow=session.args.to is not None) as db:
         checkout = checkout_of(db)
-        position = await db.sync(session.args.to)
+        position = await db.sync(session.args.to, lineage=session.args.lineage)
         session.console.done(position, f"At commit {position.commit}.")
         with checkout.noting_damage(), optional:  # closing repairs it
             await checkout.env.offload(checkout.compact)  # other short commands do only the quick part
