@@ -43,6 +43,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
 | [One live store](one-live-store.md) | Homes, backups and moves | A list of [endpoints](endpoints.md) has replaced the anchor's date. |
+| [Origins](origins.md) | What a lineage states for a later recovery, and why recovery is no pure plan | |
 | [Endpoints](endpoints.md) | How a clone is told from another name for the server | |
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
@@ -346,7 +347,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
-| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | partly fixed |
+| [last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
 | [last-02](bug-last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | fixed |
 | [last-03](bug-last-03-feed-never-starts.md) | a feed never starts if each read is cut short | fixed |
 | [last-04](bug-last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |
@@ -460,7 +461,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
 | [standin-05](bug-standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
 | [standin-06](bug-standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
-| [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | partly fixed |
+| [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | fixed |
 | [dates-04](bug-dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
 | [dates-05](bug-dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
 | [dates-06](bug-dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
@@ -481,7 +482,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-10](bug-standin-10-slow-replies-starve-a-holder.md) | a holder whose replies are slow never catches up | fixed |
 | [standin-11](bug-standin-11-cancel-during-gil-call.md) | cancelling a job that keeps the GIL lets the next under its limit start beside it | fixed |
 | [rescue-07](bug-rescue-07-recover-undoes-a-delete.md) | a second `recover` undoes a delete that the first one's snapshot holds | fixed |
-| [rescue-03](bug-rescue-03-recover-to-a-left-place-revives-erased.md) | `recover --to` a place that the store had left puts erased values into the live store | partly fixed |
+| [rescue-03](bug-rescue-03-recover-to-a-left-place-revives-erased.md) | `recover --to` a place that the store had left puts erased values into the live store | fixed |
 | [rescue-04](bug-rescue-04-repair-refused-for-a-lost-snapshot-round.md) | a repair is refused for a lost write, though the lost round held no commit | open |
 | [rescue-05](bug-rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
 | [handed-01](bug-handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
@@ -557,7 +558,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reader-07](bug-reader-07-feed-through-a-lost-commit.md) | a feed through a commit that a recovery left out ends as if complete | fixed |
 | [reader-08](bug-reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
 | [reader-09](bug-reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
-| [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | open |
+| [vault-05](bug-vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | fixed |
 | [reader-06](bug-reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | fixed |
 | [scribe-01](bug-scribe-01-gc-step-taken-for-all.md) | `gc`, `job delete` and `leases --break` pass one step off as the whole call | fixed |
 | [scribe-03](bug-scribe-03-revert-goes-through-a-rewind.md) | a revert of several commits goes on through a rewind | fixed |

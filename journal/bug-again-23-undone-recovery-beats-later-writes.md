@@ -12,7 +12,7 @@ followed, and crossed to it before it read the spares that continue the local co
 
 Fix: That fix is undone.
 
-Cost: [vault-05](bug-vault-05-recovery-has-no-spare.md) is open again.
+Cost: [vault-05](bug-vault-05-recovery-has-no-spare.md) was open again, until lineages [stated their origins](origins.md).
 
 Test: `test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes`, in
 `tests/copies/test_earlier_recoveries.py`.

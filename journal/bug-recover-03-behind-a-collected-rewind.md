@@ -10,8 +10,8 @@ recovered.
 **Cause.** What was left of other-12: nothing named that checkout's lineage any more.
 
 **Fix.** It catches up if the trail or its records prove it. Letting it catch up without proof caused salvage-04, and
-was undone. A recovery now copies the lineages among the records, so none is forgotten. It still exits 10 behind a
-collected rewind, if the trail has a gap.
+was undone. A recovery now copies the lineages among the records, so none is forgotten. A collection also
+[states them](origins.md) before it drops a rewind's round. It still exits 10 behind a rewind if that object is lost too.
 
 **Cost.** None known.
 

@@ -1,6 +1,6 @@
 # recover-22: a recovery can repeat the commit numbers of one that was lost whole
 
-State: partly fixed
+State: fixed
 
 Found by: a seeded test of chained recoveries, and the model that checked its changes. 0.2.0 has it too.
 
@@ -18,8 +18,14 @@ bits, and the distance between two rounds is how a recovery tells a descendant f
 Cost: A recovered store's numbers have 13 digits or more. A recovery by an older release, or under a date that is
 behind, starts far below one that it never saw.
 
-Still open: a checkout that missed two lost recoveries starts lower for 10,000 s after the second, and 10,000 s longer
-for each further one. No numbering can close that. Each recovery must jump by a billion, and can follow the last within a
-second. To outrun those, the date would have to add a billion a second, which uses up the 15 digits in names in 12 days.
+Limit: A checkout that missed two lost recoveries starts lower for 10,000 s after the second, and 10,000 s longer for each
+further one. No numbering can close that. Its disk, the empty bucket and the date are the same however many recoveries
+were lost, and however many commits each had, so its first number would have to exceed any that they could have reached.
+Each jumps by a billion, and can follow the last within a second. The date would have to add a billion a second, which uses
+up the 15 digits in names in 12 days.
 
-Test: `tests/copies/test_recovery_numbers.py`. The rest is in `tests/known_issues/test_open_recovery_numbers.py`.
+So the number is not the commit's whole name. `sync(to=, lineage=)` takes the lineage that every saved write reports, which
+is 64 random bits, and raises `HistoryGone` at once unless the log has that commit in that lineage. The limit on bare
+numbers is among the guarantees' assumptions.
+
+Test: `tests/copies/test_recovery_numbers.py`.

@@ -1,6 +1,6 @@
 # rescue-03: `recover --to` a place that the store had left puts erased values into the live store
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -9,21 +9,21 @@ No read showed it.
 
 Cause: The fix of operator-04 compared histories only where the target had a whole `head`.
 
-Fix: It also compares with the last `head` that a move keeps at the place that it closes, and deletes as for a backup.
-A place that a recovery closed, and a first backup that never finished, have no such `head`. Their objects are deleted
-if a collection has since let go of a later round, which would have deleted them at the store's own place. The trail
-shows that, and so does a history that begins later by less than a recovery's jump.
+Attempts: Three fixes inferred an erasure from where the store's history began. A recovery starts the history again too,
+so they had to tell the two apart by the jump in rounds, by rival branches and by the trail. When the store was recovered
+once more and then lost with its trail, nothing was left to tell by, and the values stayed.
 
-Still open: the store was recovered once more, and then lost with its trail. The start of its history then says nothing
-of an erasure before that recovery. The objects may be the last copy of commits that the first recovery discarded, so
-deleting them unasked would trade this for lost data. They stay, as do remains with no `head` at all, and the report
-says to erase again. A system record of the last erasure would close it, but is a change of format.
+Fix: An erasure notes its last round in a system record, in the commit that announces it. That comes through every
+recovery. A place is from before it if its `head` says so, or if it holds a segment, manifest or kept `head` that the
+erasure would have deleted. `recover` and `move` then delete its old objects. The same rule covers the rest of this kind:
+a `recover` in place after a rollback, a backup that was cut off before its pruning or just before the erasure, the upload
+of an earlier try, and remains with no `head`, of which only the store's own lineages go.
 
-Since marks-03 and marks-04 the same holds for a place that a move closed, unless the store is known to have passed its
-last round, and for a `move` back, which warns.
+The trail is still read, for a shortened history and for erasures by earlier releases. The other guesses are gone.
 
-Cost: The history at that old place goes, once the store's own begins after it.
+Limit: The objects stay, and the report says so, if they hold commits that this very recovery discards. They may be the
+last copy. A checkout that never saw the erasure, at a store that kept no trace of it, cannot know of it.
 
-Limit: A first backup that was cut off between an erasure's `snapshot` and its `gc` looks as new as the history.
+Cost: One listing in a recovery of a store that has been erased. An erasure that drops no history may now take a commit.
 
-Test: `tests/copies/test_erasure_after_recovery.py`. The rest is in `tests/known_issues/test_open_erasure_bugs.py`.
+Test: `tests/copies/test_erasure_after_recovery.py`.

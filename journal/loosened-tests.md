@@ -90,7 +90,7 @@ A model that wrote none of them read each change to a test, the simulation or th
 | Test | What it no longer asks | Why that stays |
 |---|---|---|
 | The simulation's audit | That delayed jobs end unaided, if the bucket's date is over 20 minutes ahead and the runner has warned of it. After 600 s, its machine's date is set. | The fix of [job-28](bug-job-28-wrong-date-starts-early.md) holds them for up to an hour. `test_job_clocks.py` checks that hour. Seed 2419, which met it, ends unaided if given the hour. |
-| `test_repeated_disasters.py` | `HistoryGone` for a lost recovery's commit that is above the store's last. It must time out. | That is the open bug [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md). |
+| `test_repeated_disasters.py` | `HistoryGone` for a lost recovery's commit that is above the store's last. It must time out. | That is the limit in [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md). |
 | The same | That `recover` asks for `--discard` only once a record was lost. A lost commit is enough. | A commit that changes no record forks the log too. |
 | `test_lease_guards.py`, a heartbeat that cannot be revoked | Closing within a TTL of the healing, if there never was a heartbeat. It has 5 s more. | Counting from an absence was [job-13](bug-job-13-deleted-heartbeat.md). With a heartbeat, the old limit holds. |
 | The plant `a_move_forgets_the_heartbeats` | That random faults alone reveal it. Renewals are kept at the old place. | With markers, no seed that was tried did. Three tests in `test_move.py` fail with that bug, unaided. |

@@ -37,10 +37,7 @@ async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_bloc
         else:
             world.bucket.objects = earlier if loss == "rollback" else {}
         await fail_to_recover(world, behind)
-        if is_in_doubt := lead == 60 and loss != "head":  # no round is left that shows where it was made from
-            with pytest.raises(Diverged, match="add --discard here"):
-                await recover_to(a, None)
-        await recover_to(a, None, discard=is_in_doubt)
+        await recover_to(a, None)
         assert await joined_records(world) == expected
 
 

@@ -102,7 +102,7 @@ class Saga(Story):
                 assert held - self.undone <= kept or kept_copies(node.db._checkout.folder)
         for key, commit in self.commits.items():
             if key not in kept and not self.was_rolled_back:  # or its number may have been given twice
-                is_ahead = commit in self.untraceable and commit > db.position.commit  # the open bug recover-22
+                is_ahead = commit in self.untraceable and commit > db.position.commit  # see the guarantees' assumptions
                 with pytest.raises(Unavailable if is_ahead else HistoryGone):
                     await db.sync(to=commit)
 

@@ -44,6 +44,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
+from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.tasks import in_lanes
 
@@ -145,6 +146,8 @@ class _Collector:
             fence.check()
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
+        if len(lineages := self._before.index.lineages) > 1:  # the rounds that show them may be about to go
+            await state_opening(self._client, checkout.store_id, Opening(lineages))
         place, trail = self._client.bucket, None
         if self._drops_history:
             trail = await _let_go(checkout, self._before, self._oldest.position)

@@ -29,11 +29,20 @@ _NAMED_BY_ROUND: Final = re.compile(
     rf"|{HEARTBEATS}{_ROUND}-[0-9a-f]{{16}}"
     rf"|{ANSWERS}{_ROUND}-[0-9a-f]{{32}}"
 )
+LINEAGE_NOTE: Final = re.compile(rf"{LINEAGES}[0-9a-f]{{16}}/(origin|opened)")
 SHARED_OUTPUT: Final = re.compile(rf"{OUTPUTS}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{{6}})")  # job and generation
 
 
 def new_object(folder: Folder | Literal["heads"], began: Position, random: Random) -> str:
     return f"{LINEAGES}{began.lineage.hex()}/{folder}/{began.round:015d}-{random.randbytes(8).hex()}"
+
+
+def origin(lineage: bytes) -> str:
+    return f"{LINEAGES}{lineage.hex()}/origin"
+
+
+def opened(lineage: bytes) -> str:
+    return f"{LINEAGES}{lineage.hex()}/opened"
 
 
 def spare(lineage: bytes, round: int, chain: bytes) -> str:
@@ -84,7 +93,7 @@ def round_of(key: str) -> int | None:
 
 
 def lineage_of(key: str) -> bytes:
-    """Of an object under `lineages/` that is named by a round."""
+    """Of an object in a lineage's folder."""
     return bytes.fromhex(key.split("/")[1])
 
 

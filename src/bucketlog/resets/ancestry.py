@@ -96,13 +96,13 @@ def of_unknown_origin(id: bytes) -> Lineage:
     return Lineage(id, None, "init")
 
 
-def descends(newer: LocalView, older: LocalView, stop: threading.Event) -> bool | None:
-    """Slow. By their records, for when the rounds between them are gone.
+def descends(newer: LocalView, older: LocalView, commit: int, stop: threading.Event) -> bool | None:
+    """Slow. By their records, for when the rounds between them are gone. The older shows that commit.
 
     A record whose version is no later than the older state must be the same in both, unless a rewind brought it back.
     None if a record is gone that is newer than all that they share: it was deleted since, or is of another history.
     """
-    commit, shared = older.position.commit, 0
+    shared = 0
     for batch in until(stop, newer.stream(b"", END)):
         is_old = [version <= commit for version in batch.versions]
         entries = list(compress(zip(batch.values, batch.versions, strict=True), is_old))

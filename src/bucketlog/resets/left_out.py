@@ -43,15 +43,20 @@ class LeftOut:
             except Diverged:
                 self._proofs[earlier.position] = False
 
-    async def note_snapshot(self, url: str, head: Head, held: Position, stored_at: float) -> None:
-        """`head` would restore it. The client must be at its place."""
+    async def note_snapshot(
+        self, url: str, head: Head, held: Position, stored_at: float, unopened_from: Position | None
+    ) -> None:
+        """`head` would restore it. The client must be at its place.
+
+        That of a recovery which never opened is just a snapshot of the position from which it was begun.
+        """
         tip = head.position
         if tip.digest == held.digest or self._ancestry.has_contents_of(tip):
             return
         if tip.round < held.round + RECOVERY_GAP or self._ancestry.is_later(tip, held):
             self.note_remains(url, tip, held)
         # A recovery's, from an older state. It is of no account if the store went on without it, or came from it.
-        elif stored_at > held.time and not await self._has_records_of(url, head):
+        elif stored_at > held.time and not await self._came_from(url, head, unopened_from):
             is_beyond = not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0, is_older_recovery=True))
 
@@ -94,11 +99,19 @@ class LeftOut:
         if has_new_commits and not self._is_ours(head, held):
             self._add(url, head, held)
 
-    async def _has_records_of(self, url: str, head: Head) -> bool | None:
+    async def _came_from(self, url: str, head: Head, source: Position | None) -> bool | None:
+        """Only its source says which commit a recovery's snapshot shows, since its own numbers have jumped."""
+        if source and self._ancestry.has(source.round, source.chain) is False:
+            return False
+        return await self._has_records_of(url, head, source)
+
+    async def _has_records_of(self, url: str, head: Head, at: Position | None = None) -> bool | None:
         """Slow. Whether they show that the local copy descends from it; None if they do not tell."""
         try:
             theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
-            return await in_thread(self._checkout, partial(descends, self._checkout.view(), theirs))
+            return await in_thread(
+                self._checkout, partial(descends, self._checkout.view(), theirs, (at or head.position).commit)
+            )
         except (Missing, DamagedObject):
             return None
         except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever

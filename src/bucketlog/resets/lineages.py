@@ -1,5 +1,7 @@
 """What a recovery's index says of the past, so that checkouts which are only behind catch up, and no others."""
 
+from functools import partial
+
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -8,17 +10,20 @@ from bucketlog.resets.salvage import Salvage
 
 
 def best_index(indexes: list[Index], held: Position) -> Index | None:
-    def merit(index: Index) -> tuple[bool, int, int]:
-        return held.lineage in [each.id for each in index.lineages], len(index.lineages), index.sealed_through
+    return max(indexes, key=lambda index: (_merit(held, index.lineages), index.sealed_through), default=None)
 
-    return max(indexes, key=merit, default=None)
+
+def _merit(held: Position, lineages: list[Lineage]) -> tuple[bool, int]:
+    return held.lineage in [each.id for each in lineages], len(lineages)
 
 
 def ancestors(
-    index: Index | None, noted: list[Lineage], salvage: Salvage, held: Position, disputed: tuple[int, int] | None
+    noted: list[Lineage], salvage: Salvage, held: Position, disputed: tuple[int, int] | None
 ) -> list[Lineage]:
     """Checkouts on a lineage that is left out will be refused, and keep their files."""
-    known, passed = index.lineages if index else [], salvage.ancestry.lineages
+    passed = salvage.ancestry.lineages
+    stated = [*(index.lineages for index in salvage.indexes), *salvage.origins.ancestors_of(passed)]
+    known = max(stated, key=partial(_merit, held), default=[])
     if noted:  # the index can add only what came after them
         ids = [lineage.id for lineage in known]
         known = noted + (known[ids.index(noted[-1].id) + 1 :] if noted[-1].id in ids else [])

@@ -49,6 +49,7 @@ from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head
+from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
@@ -237,16 +238,19 @@ class _Recovery:
         held = self._held = view.position
         # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
+        opening = salvage.origins.last_opening_from(held)  # whose followers are then only behind
+        fork = (opening and opening.first) or held
         start = replace(
             held,
             lineage=env.random.randbytes(8),
-            round=max(salvage.highest_round, held.round) + gap,
-            commit=max(max(salvage.highest_commit, held.commit) + gap, lowest_commit(client.time(), noted_in(view))),
+            round=max(salvage.highest_round, fork.round) + gap,
+            commit=max(max(salvage.highest_commit, fork.commit) + gap, lowest_commit(client.time(), noted_in(view))),
             chain=env.random.randbytes(16),
         )
         commit, closings = start.commit + 1, recovery_writes(view)
         records = Replacement(await parts_of(checkout, view), start)
         records.carry(Changes(closings.keys, closings.values, [commit] * len(closings.keys)))
+        await state_origin(client, start.lineage, held)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
@@ -257,9 +261,9 @@ class _Recovery:
             waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
 
         def new_head() -> Head:
-            known, disputed = best_index(salvage.indexes, held), self._left_out.rounds
-            started = Lineage(start.lineage, held, "recover", commit, held.commit, beyond_trail(disputed, recent))
-            lineages = [*ancestors(known, noted, salvage, held, disputed), started]
+            disputed = self._left_out.rounds
+            started = Lineage(start.lineage, fork, "recover", commit, held.commit, beyond_trail(disputed, recent))
+            lineages = [*(opening.lineages if opening else ancestors(noted, salvage, held, disputed)), started]
             final = records.with_writes(noting(lineages), commit)
             draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
             decide_reset(draft, id, Note(env.author(), message), uploaded)
@@ -289,8 +293,9 @@ class _Recovery:
                 if not self._is_elsewhere or self._predecessors.has_met_target:
                     await self._require_no_late_round(client)
                 write.note_sent(frame.round)
-                report = await self._swap(found, kept, new_head, id)
+                report, landed = await self._swap(found, kept, new_head, id)
             write.decide(frame.decision_on(id))
+            await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
             await mark_ends(client, held, self._waited, found, mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
@@ -349,9 +354,12 @@ class _Recovery:
             with suppress(Unavailable):
                 if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
+                    await self._client.delete([names.origin(names.lineage_of(uploaded.key))])
             raise
 
-    async def _swap(self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes) -> Recovery:
+    async def _swap(
+        self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes
+    ) -> tuple[Recovery, Head]:
         client, first = self._client, found
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
         is_hurried = False  # writers would replace `head` again during any other request
@@ -361,14 +369,14 @@ class _Recovery:
                 if is_hurried:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
-                return report
+                return report, head
             if found.head and self._left_out.commit is not None and retry.failures % _RACES_BEFORE_A_TURN:
                 await _ask_for_a_turn(client, found.head.position)
             await retry.pause(longest_s=_LONGEST_PAUSE_S)
             try:
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
-                    return report
+                    return report, head
                 if found.head and first.head and found.head.index.collected != first.head.index.collected:
                     await self._require_unhealthy(found.head)
                     raise Conflict("A collection may have deleted this recovery's snapshot. Run it again.")
@@ -526,7 +534,8 @@ class _Recovery:
             self._left_out.note_remains(url, tip, held)
         for (place, _), snapshot in snapshots.items():
             await self._go_to(place)
-            await self._left_out.note_snapshot(place.url, snapshot.head, held, snapshot.stored_at)
+            source = salvage.origins.source_of_unopened(snapshot.head.position.lineage)
+            await self._left_out.note_snapshot(place.url, snapshot.head, held, snapshot.stored_at, source)
         for place in places:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self._predecessors.has_met_target

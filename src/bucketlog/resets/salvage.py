@@ -22,6 +22,7 @@ from bucketlog.protocol.places import forward_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.resets.noted_lineages import noted_in
+from bucketlog.resets.origins import Origins
 from bucketlog.resets.standing import sound_head
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.tasks import in_lanes
@@ -58,6 +59,7 @@ class Salvage:
         self._surveyed: dict[tuple[str, str], Container[str]] = {}  # by URL and endpoint: the keys of its last run
         self._unread: dict[int, Unavailable] = {}  # by the round that the object might have led to
         self.ancestry = Ancestry(checkout)
+        self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
@@ -86,7 +88,8 @@ class Salvage:
             is_newer = not is_sound and self._listed[key] + _DATE_ROUNDING_S >= held.time
             return named[key] > held.round or is_newer or ("/heads/" in key and named[key] == held.round)
 
-        await in_lanes(list(filter(may_have_news, named)), self._note_object)
+        notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
+        await in_lanes([*filter(may_have_news, named), *notes], self._note_object)
         for head in heads:
             await self._note_head(head)
         if may_skip:  # the rounds that lead up to an earlier recovery may be those that it discarded
@@ -159,6 +162,8 @@ class Salvage:
                 await self._note_segment(key)
             elif "/snapshots/" in key:
                 await self._note_snapshot(key)
+            elif names.LINEAGE_NOTE.fullmatch(key):
+                await self.origins.read(self._client, key)
             elif is_kept_head:
                 await self._note_head(await self._read_kept_head(key))
 
@@ -263,11 +268,23 @@ class Salvage:
                 if not await self._may_lead_to(head):
                     return False
                 await checkout.keep_copy()
-            await checkout.restore_salvaged(head)
+            await checkout.restore_salvaged(self._at_its_source(head))
         except Diverged:
             return False
         self.ancestry.add(checkout.position, checkout.recent_frames())
         return True
+
+    def _at_its_source(self, head: Head) -> Head:
+        """A recovery's snapshot that no round follows holds just the position from which that recovery was begun."""
+        at, snapshot = head.position, head.index.snapshots[-1]
+        source = self.origins.made_from.get(at.lineage)
+        if not (source and self._may_be_unfinished(at) and source.digest == at.digest):
+            return head
+        return (
+            self._head_from(replace(snapshot, position=source), [])
+            if source.round > self._checkout.position.round
+            else head
+        )
 
     async def _may_lead_to(self, head: Head) -> bool:
         """Where the log no longer proves it either way."""
@@ -282,7 +299,7 @@ class Salvage:
         theirs = await checkout.view_at(head, head.index.snapshots[-1], at.round)
         if may_be_a_rewind:  # or a second recovery from the same past, whose numbers are close to the first's
             return noted_in(theirs) == noted_in(ours)
-        verdict = await in_thread(checkout, partial(descends, theirs, ours))
+        verdict = await in_thread(checkout, partial(descends, theirs, ours, held.commit))
         return not is_past_a_recovery if verdict is None else verdict
 
     def _head_at_reset(self, frame: Frame) -> Head:
