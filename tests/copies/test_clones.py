@@ -156,19 +156,23 @@ async def test_a_clone_is_recovered_only_by_force(to, is_head_lost):
         assert (await (await start_at(world, "c", to or HOME, FAR)).db.get("later")).exists
 
 
-@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("second", ["listed", "shown to be an alias", "untested"])
 @virtual
-async def test_a_store_is_recovered_under_another_name_only_if_that_is_listed(is_listed):
+async def test_a_store_is_recovered_under_another_name_only_if_that_is_known_to_be_its_server(second):
     with World() as world:
         a = await with_second_endpoint(world, lambda objects: objects)
-        await a.run(a.db.endpoints(add=[FAR] * is_listed))
+        await a.run(a.db.endpoints(add=[FAR] * (second == "listed")))
+        await a.run(a.db.close())
         b = await start_at(world, "b", HOME, FAR, follow=False)
         await b.run(b.db.sync())
         world.bucket.delete("head")
-        with nullcontext() if is_listed else pytest.raises(NotLive, match=UNLISTED):
+        if second != "shown to be an alias":
+            cut_off_first_endpoint(world)
+        with pytest.raises(NotLive, match=UNLISTED) if second == "untested" else nullcontext():
+            await recover_to(b, None, dry_run=True)
             await recover_to(b, None)
             await b.run(b.db.put("k", 1))
-            await a.run(a.db.put("k", 2))
+            assert await b.run(b.db.endpoints()) == ["virtual", FAR][: 1 + (second == "listed")]
 
 
 @virtual

@@ -94,6 +94,8 @@ async def recover(
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
+    if not force and (home := original_of(checkout.bucket, remembered_home(checkout), checkout.folder)):
+        await checkout.residence.is_home(home)  # the checkout notes it if this is only another name for the server
     async with (
         stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
         aclosing(checkout.client.at(checkout.bucket.url)) as origin,
