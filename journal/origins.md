@@ -33,4 +33,17 @@ now passes 300.
 
 ## The pure plan, which was not kept
 
-ABLATION
+The facts add about 130 lines, and were kept for the bugs that they close. A plan over them would be shorter only if it could
+drop the inference. So before writing it, we took each kind out, and ran the 703 tests of copies and resets other than moves.
+
+| Taken out | Result |
+|---|---|
+| Four tests of the jump in rounds, for "a recovery began this lineage", and the guess at lineages from objects' names | 11 lines more, and 3 tests fail. |
+| The same, with no origins, as in every store of an earlier release | 10 more fail than with the inference. Some no longer refuse where they must. |
+| Comparing rounds by their dates | 4 tests fail. |
+
+The wrong guess was that most of the inference is about lineages. Much is about a rollback, after which two histories share
+one lineage, and no origin can tell them apart. The rest must stay for as long as a bucket can hold an earlier release's
+remains. Nor is the evidence all there before the plan: whether a snapshot leads on is learnt by restoring it, and comparing
+records. So the split into gathering, planning and executing was not written. It would pay with a format in which each
+checkout keeps a mark of every round that it has applied, and in which no lineage lacks an origin.
