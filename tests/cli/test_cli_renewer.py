@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import sys
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -61,6 +62,7 @@ def await_renewals(store, url, count=5):
     seen = set()
 
     def has_seen_enough():
+        time.sleep(0.2)  # each look costs the store two requests
         seen.update((key, store.read(key)) for key in store.list(f"{url}/leases/"))
         return max(Counter(key for key, _ in seen).values(), default=0) >= count
 
