@@ -23,7 +23,7 @@ deadline counts from the sending of the last confirmed renewal, and moves only w
 | Keys and moves | The runner posts its client's state whenever its keys or place change. The renewer also refreshes keys and follows moves by itself. | Opening the checkout there: 18 MB, and the environment may have changed since. |
 | A timeout of a blocked runner | The renewer counts it down, and starts a program that commits it and holds the lock `code of job ID`. | Ending the renewals. The job would be `lost`, and start again beside its own code. |
 | A runner that hangs with the GIL | It keeps its jobs, as a hung thread does. After ten TTLs, each callable that is past its `timeout` is timed out. | Letting go after ten TTLs, as before. A hang and a long call look the same from outside, and only one of the two mistakes starts a job twice. This overturns standin-05. |
-| When it starts | With the first grant | With the runner. That cost a median of 33 to 35 ms before the first job, of about 620, and 14 MB for a runner that never gets one. |
+| When it starts | With the first grant | With the runner. It then loads beside the first claim, and costs 14 MB to a runner that never gets a job. The first job began about 35 ms later either way. |
 
 Commands still depend on the runner to tell their keepers of each renewal, and to carry their output. So they are frozen while
 the GIL is kept, and go on afterwards under the same lease. That time does not count towards their timeouts.
@@ -38,6 +38,14 @@ Memory is private, in MiB. CPU is in ms a second, over 30 s of one run.
 | An idle runner's CPU | 11.5 | 11.8, and 0.06 in a renewer that it has started before |
 | Beside a runner with one command | Nothing | 14.7 MiB, 1.9 ms |
 | Beside a runner with one callable | 18.0 MiB, 4.2 ms | 14.7 MiB, 2.0 ms |
+
+Nothing is started before the first claim, but the renewer then loads beside the first job. From `work` to that job's first
+effect, in ms, with the median and range of 15 alternating runs at a load of 35:
+
+| Cores | 0.2.3 | Now, with the renewer turned off | Now |
+|---|---|---|---|
+| Two | 598 (461 to 747) | 584 (399 to 800) | 633 (500 to 719) |
+| One | 613 (504 to 696) | 676 (493 to 743) | 712 (530 to 896) |
 
 Python with `asyncio` alone takes 9.9 MiB. Leaving out `typing_extensions` saved 0.3, and code objects' columns 0.1. Running
 without `site` saved under 0.1, and would drop a site's own trust of certificates. The test store has no TLS: loading the system's
