@@ -9,6 +9,7 @@ from contextvars import Context
 import pytest
 
 import bucketlog
+import bucketlog.aio
 from bucketlog import LeaseLost
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -177,6 +178,24 @@ def test_the_caller_of_a_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, e
     assert is_saved(db)
     is_over.set()
     assert not saved.result() and is_saved(db)
+
+
+@pytest.mark.parametrize("ending", ["cancel", "stop"])
+async def test_the_caller_of_an_async_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, tmp_path, ending):
+    control, is_over = bucketlog.WorkControl(), threading.Event()
+
+    def job(job):
+        with db.unfenced():
+            control.stop() if ending == "stop" else db.jobs.cancel(job.id)
+        is_over.wait(120)
+
+    async with bucketlog.aio.open(tmp_path) as runner:
+        await runner.jobs.submit("slow")
+        try:
+            await runner.work({"slow": job}, control=control, until_idle=True)
+            assert await runner.put("k", 1)
+        finally:
+            is_over.set()
 
 
 @virtual

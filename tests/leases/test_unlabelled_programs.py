@@ -217,12 +217,16 @@ def test_leases_that_come_and_go_refuse_no_write_of_a_program(outcomes):
 
 def test_a_job_that_is_cancelled_refuses_its_own_programs_and_none_of_a_later_job(outcomes):
     main = """
+    has_tried = threading.Event()
+
     def cancelled(job):
         with db.unfenced():
             db.jobs.cancel(job.id)
         unlabelled()
+        has_tried.set()
 
     def later(job):
+        has_tried.wait()  # a runner does not wait for the thread of a cancelled job
         subprocess.run(PUT)
         os.system(shlex.join(PUT))
         (thread := threading.Thread(target=subprocess.run, args=[PUT])).start()
