@@ -133,6 +133,17 @@ def test_ctrl_c_ends_a_program_whose_pipe_has_an_idle_other_end(db, tmp_path, ca
         assert program.wait(60) == -signal.SIGINT
 
 
+def test_one_ctrl_d_ends_an_import_from_a_terminal(db, tmp_path):
+    keyboard, terminal = os.openpty()
+    command = [sys.executable, "-c", PROGRAM.format("db.import_file(sys.stdin.buffer)"), tmp_path / "a"]
+    with subprocess.Popen(command, stdin=terminal) as program, open(keyboard, "wb", buffering=0) as keys:
+        os.close(terminal)
+        keys.write(lines_of({"typed": 1}) + b"\x04")
+        assert program.wait(60) == 0
+    db.sync()
+    assert records_of(db) == {"typed": 1}
+
+
 def test_pipes_carry_what_their_buffers_already_hold(db):
     def feed():
         with open(writing, "wb") as pipe:

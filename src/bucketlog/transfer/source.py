@@ -60,7 +60,8 @@ class Source(io.RawIOBase):
     def __init__(
         self, stream: IO[bytes], encoding: str | None, stop: threading.Event, is_named_gzip: bool = False
     ) -> None:
-        self._read = partial(read_until_stopped, stream, stop)
+        self._stream = stream
+        self._has_ended = False
         self._stop = stop
         self._is_named_gzip = is_named_gzip
         self._encoding = encoding
@@ -80,6 +81,12 @@ class Source(io.RawIOBase):
         self.bytes_read += len(data)
         buffer[: len(data)] = data
         return len(data)
+
+    def _read(self, most_bytes: int) -> bytes:
+        """A terminal gives its end only once, and then waits for more."""
+        data = b"" if self._has_ended else read_until_stopped(self._stream, self._stop, most_bytes)
+        self._has_ended = not data
+        return data
 
     def chunks(self, most_lines: int, most_bytes: int) -> Iterator[Chunk]:
         """The same bytes always give the same chunks, which is how a rerun knows finished work."""
