@@ -229,6 +229,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-35](bug-job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
 | [job-36](bug-job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
 | [job-37](bug-job-37-zone-in-the-wrong-case.md) | a zone's name in the wrong case stops its schedule on Linux | fixed |
+| [job-38](bug-job-38-login-pause-costs-a-job.md) | the pause between a login program's runs starts a job twice | fixed |
 | [leak-01](bug-leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
 | [leak-02](bug-leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
 | [leak-03](bug-leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
@@ -313,6 +314,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-34](bug-other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
 | [other-35](bug-other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
 | [other-37](bug-other-37-macs.md) | four faults on Macs | fixed |
+| [other-38](bug-other-38-import-ignores-ctrl-d.md) | an import from a terminal reads on after Ctrl-D | fixed |
 | [again-01](bug-again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
 | [again-02](bug-again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
 | [again-03](bug-again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |

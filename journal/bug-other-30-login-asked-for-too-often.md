@@ -13,6 +13,8 @@ request, or the program gives other keys.
 The program runs at once at a sign of a login: the AWS files have changed, or another process of the user has got keys for that
 profile. That one deletes an empty file, which the waiter left in the machine's cache.
 
+A process with a lease at stake pauses less: see [job-38](bug-job-38-login-pause-costs-a-job.md).
+
 | Option | Runs in ten hours, by arithmetic | A new login is used within |
 |---|---|---|
 | As before | 4,800 | Seconds |

@@ -9,11 +9,17 @@ from itertools import pairwise
 import pytest
 from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
 from bucket.scripted_server import KEYS, refusal, reply
+from waiting import until_async
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
+from bucketlog.leases.deadline import LeaseDeadline, Timing
+from bucketlog.leases.grants import Terms
+from bucketlog.leases.heartbeat import Renewal
+from bucketlog.leases.side_loop import SideLoop
+from bucketlog.tasks import stop
 
 WAIT = {"timeout_s": 60}
 
@@ -206,6 +212,19 @@ async def test_a_new_login_is_picked_up(logged_out, start, aws, env, sign, wait_
         assert await works(start())
     env.skipped_s += wait_s
     assert await works(bucket)
+
+
+async def test_a_lease_does_not_wait_out_the_pause_of_a_program_that_works_again(logged_out, aws, env):
+    """As after an outage of the network, which the program needs too."""
+    bucket, _ = logged_out
+    issue(aws, "new")
+    deadline = LeaseDeadline("x", Timing(30, 300), env)
+    side = SideLoop(BucketClient(bucket, env, 30), bytes(16), needs_thread=False)
+    renewing = asyncio.create_task(Renewal(side, Terms("t", 1, 30, "a", 1, 0), deadline).run())
+    env.skipped_s += 10  # a renewal is due
+    await until_async(lambda: bucket.keys.key_id == "new" or deadline.has_ended, 60, 0.05)
+    await stop(renewing)
+    assert bucket.keys.key_id == "new"
 
 
 async def test_a_program_that_repeats_refused_keys_is_run_ever_more_rarely(start, aws, env, refused):

@@ -1,5 +1,6 @@
 """Every wait ends, and says why, once keys have expired that nothing can renew. Other keys are waited for."""
 
+import json
 import subprocess
 import sys
 import time
@@ -79,3 +80,38 @@ def test_a_wait_outlasts_keys_that_could_be_renewed(start, store, tmp_path, monk
     store.set_faults([Fault("expired_token", client="waiter")])
     with pytest.raises(subprocess.TimeoutExpired):
         process.wait(3 * TIMEOUT_S)
+
+
+# As if its program had been failing for an hour, so that the first pause is five minutes.
+RUNNER_AFTER_A_LONG_WAIT = """import bucketlog
+from bucketlog.bucket.login_wait import LoginWait
+def note(self, note=LoginWait.note_no_new_keys):
+    self._began_at = self._env.now() - 3600
+    note(self)
+LoginWait.note_no_new_keys = note
+with bucketlog.open() as db: db.work(ttl=3, until_idle=True)"""
+
+
+def test_a_suspended_job_does_not_wait_out_the_pause_of_a_login_program(cli, teammate, store, tmp_path, monkeypatch):
+    """Other runners wait only one TTL after an outage, which the program may have shared."""
+
+    def log_in(key_id):
+        keys.write_text(json.dumps({"Version": 1, "AccessKeyId": key_id, "SecretAccessKey": SECRET_KEY}))
+
+    keys, started, may_end = tmp_path / "keys", tmp_path / "started", tmp_path / "may-end"
+    script = f"echo >> {started}; until [ -e {may_end} ]; do sleep 0.1; done"
+    (cli.folder / "bucketlog.toml").write_text(f"[jobs.j]\ncommand = {json.dumps(['sh', '-c', script])}\n")
+    teammate.jobs.submit("j")
+    (config := tmp_path / "config").write_text(f"[default]\ncredential_process = cat {keys}\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(config))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    log_in("old")
+    runner = cli.start(command=[sys.executable, "-c", RUNNER_AFTER_A_LONG_WAIT])
+    until(started.exists)
+    keys.unlink()
+    store.set_faults([Fault("expired_token", client="old")])
+    assert any(b"is suspended" in line for line in runner.stderr)
+    log_in("new")
+    may_end.touch()
+    assert runner.wait(PATIENCE_S) == 0 and started.read_text() == "\n"

@@ -157,6 +157,10 @@ class Resolver:
         """Keys that have never worked are not waited for."""
         return self.renewable and self._shared.have_worked
 
+    @property
+    def login_wait(self) -> LoginWait:
+        return self._shared.login_wait
+
     def accepted(self) -> None:
         self._shared.have_worked, self._denied_since = True, math.inf
         self._shared.expired_since = math.inf

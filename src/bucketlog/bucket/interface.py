@@ -6,6 +6,7 @@ Everything else is `Unknown`, which has no body and no truth value, so no caller
 
 import enum
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Final, NoReturn, Protocol
 
 from msgspec import Struct
@@ -109,6 +110,9 @@ class Bucket(Protocol):
     url: str
     traffic: Traffic
     server: str  # the `Server` header of its last answer, which only picks the default for a new place
+
+    def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
+        """Meanwhile a program that fails to give keys is run again after that long at most."""
 
     def address(self) -> str:
         """Tells this bucket from any that holds a copy under the same URL. It is known once a request has worked."""

@@ -6,8 +6,8 @@ Such a program may open a browser's tab whenever it finds no login. So the pause
 import hashlib
 import math
 import os
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from bucketlog.bucket.identity import identity_digest
@@ -23,7 +23,8 @@ class LoginWait:
         self._environ = environ
         self._env = env
         self._began_at = math.inf
-        self._run_at = self._look_at = -math.inf
+        self._ran_at = self._run_at = self._look_at = -math.inf
+        self._limits_s = [math.inf]  # on a pause
         self._identity = ""  # after the last run, which may itself have written to the AWS folder
         self._has_left_note = False
 
@@ -37,10 +38,18 @@ class LoginWait:
             was_note_taken = self._has_left_note and note and not os.path.exists(note)
             if was_note_taken or identity_digest(self._environ) != self._identity:
                 self._run_at = now
-        return now >= self._run_at
+        return now >= min(self._run_at, self._ran_at + min(self._limits_s))
+
+    @contextmanager
+    def pausing_at_most(self, seconds: float) -> Iterator[None]:
+        self._limits_s.append(seconds)
+        try:
+            yield
+        finally:
+            self._limits_s.remove(seconds)
 
     def note_no_new_keys(self) -> None:
-        now = self._env.now()
+        now = self._ran_at = self._env.now()
         self._began_at = min(self._began_at, now)
         waited_s = now - self._began_at
         self._run_at = now + min(waited_s, max(_LONGEST_PAUSE_S, waited_s / 10), _LONGEST_UNATTENDED_PAUSE_S)

@@ -6,6 +6,7 @@ import hashlib
 import os
 import re
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, TypeVar, cast
 from urllib.parse import quote
@@ -98,6 +99,9 @@ class S3Bucket:
 
     def has_current_keys(self) -> bool:
         return self._resolver.has_current_keys()
+
+    def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
+        return self._resolver.login_wait.pausing_at_most(seconds)
 
     def address(self) -> str:
         return f"{self.settings and self.settings.endpoint} {self.url}"

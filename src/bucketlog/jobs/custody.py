@@ -24,6 +24,7 @@ from bucketlog.jobs.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.states import Move
 from bucketlog.leases.acquire import obtain
+from bucketlog.leases.deadline import Timing
 from bucketlog.leases.fences import borrowers, own_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
@@ -256,8 +257,9 @@ class Custody:
         return OwnJob(view, entry, replace(stored.moved(Move.RESUME, 0), attempts=stored.attempts[:-1]), None, expect)
 
     async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:
-        retry = Retry(self._checkout.env)
+        checkout, retry = self._checkout, Retry(self._checkout.env)
+        pause_s = Timing(self._ttl_s, checkout.env.tuning.max_ttl_s).login_pause_s
         while True:
-            with suppress(*_PASSING_TROUBLES, also):
+            with suppress(*_PASSING_TROUBLES, also), checkout.bucket.needing_keys_within(pause_s):
                 return await step()
             await retry.pause(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)

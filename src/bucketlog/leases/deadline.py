@@ -54,6 +54,11 @@ class Timing(Struct, frozen=True):
         return self.ttl_s / 60
 
     @property
+    def login_pause_s(self) -> float:
+        """The longest between the runs of a failing `credential_process`. After an outage, others wait only a TTL."""
+        return self.ttl_s / 6
+
+    @property
     def overtake_s(self) -> float:
         """A renewal that is unanswered for this long is joined by another."""
         return max(0.4, self.ttl_s / 30)

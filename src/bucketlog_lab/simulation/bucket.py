@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from copy import copy
 from dataclasses import dataclass
 from hashlib import md5
@@ -213,6 +214,9 @@ class BucketClient:
         self.traffic = Traffic()
         self._bucket = bucket
         self._clock_offset_s: float | None = None
+
+    def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def address(self) -> str:
         return f"{self._bucket.endpoint} {self.url}"
