@@ -61,6 +61,8 @@ def test_replication_that_begins_under_open_databases_loses_no_write(sites, tmp_
     with ExitStack() as stack, ThreadPoolExecutor() as pool:
         for name, route, enter in zip("ab", routes, (bucketlog.init, bucketlog.join), strict=True):
             front = stack.enter_context(ScriptedServer(route))
+            if databases:
+                databases[0].endpoints(add=[front.endpoint])
             for variable, value in (sites[0].environ() | {"AWS_ENDPOINT_URL_S3": front.endpoint}).items():
                 monkeypatch.setenv(variable, value)
             enter(URL, tmp_path / name)
