@@ -95,8 +95,7 @@ class Harness:
             self.scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bucketlog-")))
             self.folder = Path(args.folder or self.scratch / "fleet").resolve()
             self.folder.mkdir(parents=True, exist_ok=True)
-            local = LocalStore(self.folder / "store", workers=args.store_workers, seed=self.options["seed"])
-            self.store = StoreControl(args.endpoint) if args.endpoint else stack.enter_context(local)
+            self.store = StoreControl(args.endpoint) if args.endpoint else self._serve_store(stack)
             meetings = f"{self.url}-lab/runs/{self.run}"
             self.hosts = Hosts(self.store.endpoint, meetings, args.host_index, args.hosts, may_fail=self.hosts_may_fail)
             self.fleet = stack.enter_context(Fleet(args.python, args.product))
@@ -104,6 +103,16 @@ class Harness:
                 self.variables["PYTHONPATH"] = self.fleet.python_path
             self._ending = stack.pop_all()
         return self
+
+    def _serve_store(self, stack: contextlib.ExitStack) -> LocalStore:
+        """On the port of this folder's last run, since a store takes writes only at the endpoint where it was made."""
+        note = self.folder / "port"
+        port, workers = int(note.read_text()) if note.exists() else 0, self.args.store_workers
+        store = stack.enter_context(
+            LocalStore(self.folder / "store", port=port, workers=workers, seed=self.options["seed"])
+        )
+        note.write_text(f"{store.port}\n")
+        return store
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         with self._ending, contextlib.suppress(StoreError):

@@ -134,6 +134,11 @@ def test_a_run_that_gives_up_says_so_and_is_still_checked():
     assert re.match(r"PASSED burst saved=\d+ .*all_saved_s=inf", done.stdout.splitlines()[-1]), done.stderr
 
 
+def test_a_store_that_was_seeded_in_a_folder_takes_the_next_runs_writes(tmp_path):
+    assert lab("bench", "seed", "--folder", tmp_path, *SMALL).returncode == 0
+    assert figures("bench", "burst", "--checkouts=2", "--commits=4", "--folder", tmp_path, *SMALL)["saved"] == 4
+
+
 def test_hosts_reuse_a_seeded_store_and_their_records_merge(store, url, tmp_path):
     common = ["--endpoint", store.endpoint, "--url", url, *SMALL]
     assert lab("bench", "seed", *common).returncode == 0
