@@ -614,3 +614,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tables-01](bug-tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |
 | [partway-01](bug-partway-01-error-after-a-saved-batch.md) | after a saved batch, `cancel_many` raises an error that says nothing was written | fixed |
 | [partway-02](bug-partway-02-empty-round-passes-for-a-snapshot.md) | `snapshot --full` can end unknown with the id of an empty round | fixed |
+| [loops-01](bug-loops-01-overtaken-transaction-lands-on-top.md) | a transaction that a write had overtaken is finished by the next one | fixed |
+| [loops-02](bug-loops-02-two-loops-swap-their-writes.md) | the writes of one thread's two stopped loops land in the wrong order | fixed |
+| [loops-03](bug-loops-03-endless-call-fails-later-writes.md) | a call that never ends fails every later write on its loop | fixed |
+| [loops-04](bug-loops-04-handlers-write-is-named.md) | `write_ids` names the write of a signal handler as the interrupted call's | fixed |
+| [loops-05](bug-loops-05-write-waits-for-a-broken-lease.md) | a write waits two minutes for a stopped loop to release a broken lease | fixed |

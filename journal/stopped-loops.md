@@ -65,11 +65,24 @@ references, and waiting out the cancellation's turns without waking the whole st
 
 A blocking write beside a commit that stands still takes up to two rounds more, one to cancel the id and one to send it.
 
+## A random stress
+
+A tester, a model, ran seeded programs that mixed both APIs, up to three threads, asyncio and uvloop loops in spells,
+cancellations, signal handlers, broken leases and faulty replies, on Python 3.11 and 3.14. It checked each result against the
+log, and found loops-01 to loops-05. No commit landed twice, and none that was refused landed.
+
+Its profile showed no single cost in the ordering of a gathered commit. The largest are the six callbacks that wait out a
+cancellation, and the five coroutines of the sequencer. Skipping the listing of an absent folder of doubts saved 3 µs, and
+was left out.
+
 ## Limits
 
 - A program that stops its loop during a transaction's function, a job's submission or an import, and writes to the same
   checkout from elsewhere before it runs the loop again, makes the same calls as one that was interrupted. That call is
   refused.
 - A program that runs its loop a turn at a time, as some GUIs do, has calls from different turns wait for one another, so
-  they share no round. Behind a long import, such a write is refused at its timeout.
+  they share no round. A long import that such a write has waited for until its timeout is withdrawn.
 - Once a loop runs again, its old calls are running. A write from another thread is then concurrent with them.
+- Under `run_until_complete`, Python raises `KeyboardInterrupt` in whatever code the loop is running. If that is asyncio's
+  own, a task may never wake. If it is the poller, that database's writes may raise `Unavailable` until it is opened again.
+  `asyncio.run` cancels its task instead.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import signal
 import threading
 from contextlib import contextmanager, suppress
@@ -11,7 +12,8 @@ import uvloop
 from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
 
 import bucketlog
-from bucketlog import Conflict, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog.leases import releases
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import calls
 from bucketlog_lab.store import Fault
@@ -32,6 +34,18 @@ def both_databases(url, folder, new_loop=asyncio.new_event_loop, **blocking_opti
         yield runner.get_loop(), db, blocking
         runner.run(db.close())
     assert not [run for run in calls.loop_runs() if run.folder.parent == folder]
+
+
+@contextmanager
+def second_loop(folder):
+    async def opened():
+        db = await aio.open(folder, follow=False)
+        await db.put("ready", True)
+        return db
+
+    with asyncio.Runner() as runner:
+        yield runner.get_loop(), (db := runner.run(opened()))
+        runner.run(db.close())
 
 
 def step(loop, count=1):
@@ -213,3 +227,109 @@ def test_gathered_writes_are_each_saved_once_beside_blocking_ones(url, tmp_path,
             blocking.add("other")
         assert sorted(itertools.chain(*loop.run_until_complete(task))) == list(range(1, 101))
         assert blocking.get("n").value == 100
+
+
+def test_a_transaction_that_was_overtaken_is_not_finished_by_a_second_write(url, tmp_path):
+    async def put_once_resumed(tx):
+        await resumed.wait()
+        tx.put("k", "earlier")
+
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        resumed = asyncio.Event()
+        task = loop.create_task(db.transact(put_once_resumed))
+        step(loop)
+        blocking.put("k", "later")
+        resumed.set()
+        while not (task.done() or any(call.commits for run in calls.loop_runs() for call in run.calls)):
+            step(loop)
+        blocking.put("other", 1)
+        with pytest.raises(Unavailable):
+            loop.run_until_complete(task)
+        assert blocking.get("k").value == "later"
+
+
+def test_a_write_does_not_finish_a_later_one_ahead_of_itself(url, tmp_path):
+    with both_databases(url, tmp_path) as (loop, db, _), second_loop(tmp_path) as (later_loop, later_db):
+        first, second = loop.create_task(db.put("k", "first")), later_loop.create_task(later_db.put("k", "second"))
+        step(loop)
+        step(later_loop)
+        assert loop.run_until_complete(first).commit < later_loop.run_until_complete(second).commit
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_call_that_does_not_end_cannot_fail_the_later_writes_of_its_loop(url, tmp_path, is_named):
+    """Once `write_ids` has withdrawn it, they do not even wait: their timeout would outlast the test's."""
+
+    async def interrupted(tx):
+        asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
+        await resumed.wait()
+        tx.put("k", "earlier")
+
+    async def opened():
+        return await aio.open(tmp_path, timeout=3000 if is_named else 3)
+
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        resumed, later = asyncio.Event(), loop.run_until_complete(opened())
+        with pytest.raises(KeyboardInterrupt) as ended:
+            loop.run_until_complete(task := loop.create_task(db.transact(interrupted)))
+        if is_named:
+            assert write_ids(ended.value) == []
+        loop.run_until_complete(asyncio.wait_for(later.put("k", "later"), 60))
+        resumed.set()
+        with pytest.raises(Unavailable):
+            loop.run_until_complete(task)
+        loop.run_until_complete(later.close())
+        assert blocking.get("k").value == "later"
+
+
+def test_an_interruption_does_not_name_the_write_of_its_handler(url, tmp_path):
+    def stop(*_):
+        db.put("state", "stopped")
+        raise KeyboardInterrupt
+
+    bucketlog.init(url, tmp_path)
+    before = signal.signal(signal.SIGUSR1, stop)
+    try:
+        with bucketlog.open(tmp_path) as db, pytest.raises(KeyboardInterrupt) as ended:
+            db.transact(lambda _: signal.raise_signal(signal.SIGUSR1))
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert write_ids(ended.value) == []
+
+
+def test_a_write_that_is_taken_over_stays_behind_its_own_threads_earlier_call(url, tmp_path):
+    """That call's loop is running again, so the other thread would not otherwise look at it."""
+
+    async def put_once_resumed(tx):
+        await resumed.wait()
+        tx.put("k", "earlier")
+
+    with both_databases(url, tmp_path) as (loop, db, blocking), second_loop(tmp_path) as (later_loop, later_db):
+        resumed = asyncio.Event()
+        first = loop.create_task(db.transact(put_once_resumed))
+        step(loop)
+        second = later_loop.create_task(later_db.put("k", "later"))
+        step(later_loop)
+        loop.run_until_complete(asyncio.to_thread(blocking.put, "other", 1))
+        resumed.set()
+        with pytest.raises(Unavailable):
+            loop.run_until_complete(first)
+        assert later_loop.run_until_complete(second).commit == blocking.get("k").version
+
+
+def test_a_write_does_not_wait_for_a_stopped_loop_to_release_a_broken_lease(url, tmp_path, monkeypatch):
+    async def hold():
+        async with db.lease("deploy"):
+            with db.unfenced():
+                blocking.break_lease("deploy")
+            loop.stop()
+
+    monkeypatch.setattr(releases, "_LONGEST_WAIT_S", math.inf)
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        task = loop.create_task(hold())
+        loop.run_forever()
+        with pytest.raises(LeaseLost):
+            blocking.put("k", 1)
+        with pytest.raises(LeaseLost):
+            loop.run_until_complete(task)
+        db.forget_lost_leases()

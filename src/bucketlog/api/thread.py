@@ -66,7 +66,7 @@ class LoopThread:
 
         The caller's context goes along, and with it the leases that fence its writes.
         """
-        with naming_writes(), on_clock(borrowed_clock()), call.order.waited_for():
+        with naming_writes(is_own_call=True), on_clock(borrowed_clock()), call.order.waited_for():
             try:
                 self._start(call, work)
                 task = call.wait()

@@ -36,10 +36,11 @@ class ReleaseWait:
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._began_at = self._asked_at = checkout.env.now()
+        self._is_broken = False  # so the release will fail
 
     @property
     def is_over(self) -> bool:
-        return self._checkout.env.now() > self._began_at + _LONGEST_WAIT_S
+        return self._is_broken or self._checkout.env.now() > self._began_at + _LONGEST_WAIT_S
 
     async def finds(self, release: Release | None) -> bool:
         """Pauses, and says whether the log shows it done. If not, look again at what the holder says."""
@@ -54,4 +55,5 @@ class ReleaseWait:
         """In one lineage, nobody but the holder removes a grant before its deadline: a break only marks it."""
         grant, at = await self._checkout.read(lambda view: (read_grant(view, release.name), view.position), 0)
         is_gone = grant is None or grant.token != release.token
+        self._is_broken = grant is not None and not is_gone and grant.broken_by is not None
         return is_gone and at.lineage.hex() == release.lineage and release.is_in_time(self._checkout.env)

@@ -13,7 +13,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from itertools import takewhile
+from itertools import count
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -57,18 +57,24 @@ class Call:
 
     def __init__(self, run: LoopRun) -> None:
         self.run = run
+        self.number = next(_call_numbers)
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
-        self.is_withdrawn = False  # its caller has been given its ids, so it may draw no other
+        self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
         self.depth = 0  # of the blocks that are open in it, in any task
         self.past_senders: list[Sender] = []
 
     def check(self) -> None:
         """Raises unless it may send a write."""
-        if self.is_withdrawn:
-            raise Unavailable(_WITHDRAWN)
         if self.is_overtaken and not self.run.is_current and asyncio.get_running_loop() is self.run.loop:
             raise Unavailable(_OVERTAKEN)
+        if self.is_withdrawn:
+            raise Unavailable(_WITHDRAWN)
+
+    @property
+    def is_running_here(self) -> bool:
+        """Whether it is under way on the running loop, and may still write."""
+        return self.run.loop is asyncio.get_running_loop() and self.depth > 0 and not self.is_withdrawn
 
     def withdraw(self) -> list[WriteState]:
         """Gives all of its writes that were or may yet be sent."""
@@ -152,6 +158,7 @@ class OpenCommit:
 
     def __enter__(self) -> "OpenCommit":
         if self.call:
+            self.call.check()  # or yet another write could take it over, behind the one that overtook the call
             self.call.commits[self] = None
         return self
 
@@ -164,6 +171,7 @@ class OpenCommit:
 
 
 _runs: dict[tuple[Path, asyncio.AbstractEventLoop, int], LoopRun] = {}  # oldest first
+_call_numbers = count()
 _call: ContextVar[Call | None] = ContextVar("bucketlog_write_call", default=None)
 os.register_at_fork(after_in_child=_runs.clear)
 
@@ -211,13 +219,21 @@ def loop_runs() -> list[LoopRun]:
     return list(_runs.values())
 
 
-def earlier_runs() -> list[LoopRun]:
-    """Those whose calls the current one may not simply run beside: its own loop's, and those that stand still."""
+def earlier_runs() -> list[tuple[LoopRun, list[Call]]]:
+    """The earlier calls that the current one may not simply run beside: its own loop's, and those that stand still.
+
+    To finish those it must also deal with whatever their threads began before them, though that may be running again.
+    """
     if len(_runs) < 2 or (call := current_call()) is None:
         return []
-    runs = [run for run in loop_runs() if run.folder == call.run.folder]
-    before = list(takewhile(lambda run: run is not call.run, runs))
-    return [run for run in runs if stands_still(run.loop) or (run.loop is call.run.loop and run in before)]
+    earlier: list[tuple[LoopRun, list[Call]]] = []
+    for run in reversed(loop_runs()):
+        if run.folder == call.run.folder and run is not call.run:
+            is_ahead = run.loop is call.run.loop or any(run.thread == later.thread for later, _ in earlier)
+            calls = list(run.calls) if is_ahead or stands_still(run.loop) else []
+            if calls := [other for other in calls if other.number < call.number]:
+                earlier.append((run, calls))
+    return earlier[::-1]
 
 
 def forget_if_closed(run: LoopRun) -> None:

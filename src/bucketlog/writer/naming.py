@@ -24,10 +24,13 @@ _witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlo
 
 
 @contextmanager
-def naming_writes(write: WriteState | None = None) -> Iterator[None]:
-    """If the block is interrupted, the exception names the writes made within it that are saved or may be."""
+def naming_writes(write: WriteState | None = None, *, is_own_call: bool = False) -> Iterator[None]:
+    """If the block is interrupted, the exception names the writes made within it that are saved or may be.
+
+    With `is_own_call` the blocks around it are not told of them: a signal handler's are no part of what it interrupts.
+    """
     writes: deque[WriteState] = deque(maxlen=_NAMED_WRITES)
-    token = _calls.set((*_calls.get(), writes))
+    token = _calls.set((writes,) if is_own_call else (*_calls.get(), writes))
     if write:
         enlist(write)
     try:

@@ -2,7 +2,8 @@
 
 A write deals first with each earlier call whose caller may have been interrupted without its hearing so.
 
-- A call from an earlier run of the same loop is running again, so the write waits for it.
+- A call from an earlier run of the same loop is running again, so the write waits for it. If the oldest has not ended
+  within the write's timeout, it is withdrawn, since it might hold up every later write for ever.
 - If the call's loop stands still, the write takes its commit over: it settles the id, and sends the commit if need be.
 - A reset cannot be taken over, nor can a call that has no commit yet. The write cancels any id, and goes ahead. That
   call then goes on only if its loop has not stopped since it began, which shows that Ctrl-C has not passed it by.
@@ -21,7 +22,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.spares import Spares
 from bucketlog.tasks import run_all
-from bucketlog.writer.calls import Claim, LoopRun, OpenCommit, earlier_runs, forget_if_closed
+from bucketlog.writer.calls import Call, Claim, OpenCommit, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.lapses import may_write_again
@@ -67,15 +68,19 @@ class Sequencer:
         await self._require_writable()
         try:
             async with self._client.env.timeout(timeout_s, unless=self._client.headway().was_made):
-                for run in runs:
-                    while run.calls and run.loop is asyncio.get_running_loop():
+                for run, calls in runs:
+                    while any(call.is_running_here for call in calls):
                         await asyncio.sleep(CHECK_S)
-                    await self._overtake(run, timeout_s)
+                    await self._overtake(calls, timeout_s)
+                    forget_if_closed(run)
         except TimeoutError:
+            if stuck := [call for call in runs[0][1] if call.is_running_here]:
+                for call in stuck:
+                    call.withdraw()
+                return await self.behind_earlier_calls(timeout_s)
             raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
 
-    async def _overtake(self, run: LoopRun, timeout_s: float) -> None:
-        calls = list(run.calls)
+    async def _overtake(self, calls: Sequence[Call], timeout_s: float) -> None:
         for call in calls:
             call.is_overtaken = True
         commits = [commit for call in calls for commit in list(call.commits)]
@@ -85,7 +90,6 @@ class Sequencer:
             for group in sent, [commit for commit in commits if commit not in sent]:
                 await run_all(self._take_over(commit, timeout_s) for commit in group)
                 await self._committer.settle_doubts(timeout_s)
-        forget_if_closed(run)
 
     async def _take_over(self, commit: OpenCommit, timeout_s: float) -> None:
         if commit.can_be_taken_over:
