@@ -108,6 +108,12 @@ class Actor:
         self._is_open = False
         await self._exit.aclose()
 
+    async def reopen(self) -> None:
+        """This ends its downloads, and the attempts that outlive their caller."""
+        follows = self._follower is not None
+        await self.close()
+        await self.open(follow=follows)
+
     async def read(self, key: str, seeded_number: int | None = None) -> Read | None:
         """None if the read was refused, which the promises allow."""
         floor = self._floor
@@ -234,10 +240,8 @@ class Actor:
         except TimeoutError:
             if not limit.expired():
                 raise
-            if self._is_open:  # closing ends the attempts that outlive their caller
-                follows = self._follower is not None
-                await self.close()
-                await self.open(follow=follows)
+            if self._is_open:
+                await self.reopen()
 
     async def _follow(self) -> None:
         rng = random.Random(self.random.random())

@@ -12,12 +12,13 @@ from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
 from bucketlog_lab.bench.large_fleet import practice
 from bucketlog_lab.bench.large_fleet.plan import SLOTS_A_STAND_IN, STAND_IN_SITES, Plan, batches_prefix, job_name
-from bucketlog_lab.bench.layout import CLOUD
+from bucketlog_lab.bench.layout import CLOUD, LINKS
 from bucketlog_lab.bench.records import Changes
 
 SEEDED_PREFIX = "tests/"
 QUESTION_EVERY_S = 5.0
 SUBMIT_AGAIN_S = 1.0
+LINKS_GONE_S = 1.0  # for the harness to remove them
 
 
 class Answer(NamedTuple):
@@ -51,13 +52,22 @@ async def prepare(actor: Actor) -> None:
         runner = Runner(actor, job_name(actor.run, is_for_sample=False), SLOTS_A_STAND_IN)
     elif site == CLOUD:
         runner = Runner(actor, job_name(actor.run, is_for_sample=True))
-    actor.plan = steps, runner, plan.leaves
+    actor.plan = steps, runner, plan
 
 
 async def act(actor: Actor) -> None:
-    steps, runner, leaves = actor.plan
-    await actor.take_steps(steps)
-    await actor.sleep_until(leaves)
+    steps, runner, plan = actor.plan
+    stepping = asyncio.create_task(actor.take_steps(steps))
+    await actor.sleep_until(plan.leaves)
+    if plan.lasting.site_of(actor.index) in LINKS:
+        # On an overfull link it may be hours behind. The links are gone now, but not for a download under way.
+        await asyncio.sleep(LINKS_GONE_S)
+        stepping.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await stepping
+        await actor.reopen()
+    else:
+        await stepping
     if runner:
         await runner.finish()
 

@@ -65,6 +65,7 @@ class FleetReport(Report):
                     self.add_floor(
                         f"{name}_p99_s", floors[site] + (is_held_up and floor.peak_backlog_s(plan, site)), FLOOR
                     )
+        self._add_laggards(max((write.commit for writes in kinds.values() for write in writes), default=0))
         for kind in "usual", "peak", "batch", "expiry":
             self.add_spread(f"wait for saved, {kind}", f"{kind}_saved", [write.wait_s for write in kinds[kind]])
 
@@ -128,6 +129,12 @@ class FleetReport(Report):
             self.add_spread(label, name, waits)
         starts = [Start(*start) for trace in traces for start in trace.notes.get("starts", [])]
         self._check_answers(add_checks_with_jobs(self, {start.job for start in starts}, starts))
+
+    def _add_laggards(self, last_commit: int) -> None:
+        late = {site: sum(t.shown_s(last_commit) > self.plan.leaves for t in self._traces[site]) for site in LINKS}
+        text = ", ".join(f"{late[site]} of {len(self._traces[site])} {site}" for site in LINKS)
+        text += "; they then caught up with no link, so their times are too low" * any(late.values())
+        self.add("behind at the end", text, **{f"{site}_behind": late[site] for site in LINKS})
 
     def _waits(self, trace: Trace, writes: list[Write]) -> list[float]:
         """For each of these commits that another checkout made while this one was there."""

@@ -65,6 +65,8 @@ def measure(harness: BenchHarness) -> None:
     def during(*_: object) -> None:
         throwaways.start()
         _count_traffic(harness, plan)
+        harness.hosts.sleep_until(harness.record.start + plan.leaves)
+        harness.store.set_links({})
         harness.record.traces += throwaways.wait_for_traces()
 
     harness.more_links = {STAND_IN_SITES[site]: link for site, link in LINKS.items()}
