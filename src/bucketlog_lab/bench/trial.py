@@ -32,6 +32,7 @@ class Scenario(msgspec.Struct, kw_only=True):
     before: Callable[[], None] | None = None  # and this once every member is prepared,
     after: Callable[[], None] | None = None  # and this when the timed part is over
     join: Callable[[], int] | None = None  # in place of `Harness.join`, for this host's members
+    prepares_at_full_speed: bool = False  # so that what `prepare` writes is not still on the links at the start
     faults: list[Fault] = []
     warm_up_s: float = 2.0  # between the last member opening and the start
     give_up_s: float = 600.0  # `act` is cancelled after this long
@@ -44,7 +45,7 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
     seed = harness.seed()
     joined_at = scenario.join() if scenario.join else harness.join(harness.members)
     harness.record.first_commit = max(harness.hosts.exchange(joined_at))
-    harness.set_profile(timed=True)
+    harness.set_profile(timed=not scenario.prepares_at_full_speed)
     harness.hosts.measure_clock()
     harness.hosts.exchange()
     with tempfile.TemporaryDirectory(dir=harness.folder) as notes:
@@ -64,6 +65,8 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
         harness.hosts.exchange()
         if scenario.before:
             scenario.before()
+        if scenario.prepares_at_full_speed:
+            harness.set_profile(timed=True)
         alive = _timed_part(harness, scenario, members)
         if scenario.after:
             scenario.after()

@@ -77,6 +77,7 @@ def measure(harness: BenchHarness) -> None:
             layout=plan.lasting,
             join=join,
             prepare=members.prepare,
+            prepares_at_full_speed=True,
             act=members.act,
             before=throwaways.spawn,
             during=during,
