@@ -140,8 +140,9 @@ class FleetReport(Report):
         """For each of these commits that another checkout made while this one was there."""
         stay, start, waits = self._stays.get(trace.member), self.results.lead.start, []
         for write in (write for write in writes if write.commit and write.member != trace.member):
-            if stay is None or stay.opened <= write.called - start <= stay.left - BEFORE_LEAVING_S:
-                waits.append(start + trace.shown_s(write.commit) - write.called)
+            called, saved = write.called - start, write.returned - start
+            if stay is None or (stay.opened <= called <= stay.left - BEFORE_LEAVING_S and saved <= stay.left):
+                waits.append(trace.shown_s(write.commit) - called)
         return waits
 
     def _add_downloads(self, traffic: Stats, seconds: float) -> None:
