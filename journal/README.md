@@ -84,6 +84,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The benchmark harness](benchmark-harness.md) | How 2,000 checkouts are measured | Peaks now come at random times. |
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
+| [Benchmarks for scale](benchmarks-for-scale.md) | How a store is aged and 10,000 checkouts are modelled, and what binds them | |
 | [Many machines](many-machines.md) | What limits each workload | |
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.2.3 did to speed and the bill | |
 
