@@ -85,9 +85,11 @@ async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
                 await node.run(node.db.close())
 
         commands = [asyncio.create_task(run_commands(f"near{n}")) for n in range(2)]
+        waits = []
         for n in range(10):
             await asyncio.sleep(3)
-            assert await timed(far.db.put("far", n)) < 2
+            waits.append(await timed(far.db.put("far", n)))
+        assert max(waits) < 2 and median(waits) < 1.1  # a read, a post and a look, with no lost swap first
         for task in commands:
             task.cancel()
 

@@ -77,6 +77,7 @@ class Machine:
         self._must_read = False  # before the next swap
         self._heard_at = self._swapped_at = -math.inf  # when its last read or swap of `head` worked, and its last swap
         self._failures = self._losses = 0  # in a row
+        self._lost_last_swap = False  # even if that was for an earlier write
         self._failing_since = self._deaf_since = math.inf
         self._rest_until = self._reread_at = self._held_until = self._gave_way_at = -math.inf
 
@@ -96,12 +97,13 @@ class Machine:
         if ending is Ending.HELD_BACK:
             self._held_until = now + _HELD_BACK_S
         elif ending is Ending.DONE:
-            self._heard_at, self._swapped_at, self._losses = now, now, 0
+            self._heard_at, self._swapped_at, self._losses, self._lost_last_swap = now, now, 0, False
             self._note_success()
             if self._term:
                 self._term.note_round(now)
         else:
             self._must_read, self._losses = True, self._losses + (ending is not Ending.FAILED)
+            self._lost_last_swap |= ending is Ending.LOST
             rank = self._posting.rank = self._random.random()
             self._reread_at = now + 1.5 * ROUND_S * rank * (ending is Ending.LOST)  # so that most see who has won
             if ending in (Ending.JOSTLED, Ending.FAILED):
@@ -213,7 +215,9 @@ class Machine:
         if self.state is not State.POSTING:
             # A near command mostly wins its second race, and its ring would overwrite that of a writer who cannot.
             is_beaten = self._losses > (self.following_since > now and facts.latency_s < FAR_S)
-            posts = self._posting.send(facts, now) if is_beaten or self.state is State.CLAIMING else []
+            # A far writer would spend a whole trip on learning that it had lost again.
+            is_outpaced = self._lost_last_swap and facts.latency_s >= FAR_S and _has_company(facts, now)
+            posts = self._posting.send(facts, now) if is_beaten or is_outpaced or self.state is State.CLAIMING else []
             return posts + self._race(facts, age_s, now)
         if self._must_read or (age_s > FRESH_FOR_POST_S and not all(write.sends for write in facts.writes)):
             return [Read(whole=False)]
@@ -270,7 +274,7 @@ class Machine:
             return replace(old, guest=b"", extra_ms=0)
         crowd = max(old.crowd, heard.crowd) if is_claim else 0
         is_needed = not is_calm(crowd) or (heard.others and (self._losses or known.is_own))
-        has_company = not known.is_own and _silence_s(facts, now) < 1 and now - self.following_since > _BUSY_S
+        has_company = _has_company(facts, now) and now - self.following_since > _BUSY_S
         is_useful = (
             is_claim or heard.others or heard.turn or ((self._losses or has_company) and facts.distance_s < FAR_S)
         )
@@ -283,6 +287,10 @@ class Machine:
 
 def _is_busy(facts: Facts) -> bool:
     return (header := facts.known.header) is None or facts.time - header.position.time < _BUSY_S
+
+
+def _has_company(facts: Facts, now: float) -> bool:
+    return not facts.known.is_own and _silence_s(facts, now) < 1
 
 
 def _silence_s(facts: Facts, now: float) -> float:
