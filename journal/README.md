@@ -621,3 +621,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loops-04](bug-loops-04-handlers-write-is-named.md) | `write_ids` names the write of a signal handler as the interrupted call's | fixed |
 | [loops-05](bug-loops-05-write-waits-for-a-broken-lease.md) | a write waits two minutes for a stopped loop to release a broken lease | fixed |
 | [tail-01](bug-tail-01-far-writer-loses-before-it-posts.md) | a far writer loses a race before each post | fixed |
+| [loops-06](bug-loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | open |

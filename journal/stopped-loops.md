@@ -81,8 +81,11 @@ was left out.
   checkout from elsewhere before it runs the loop again, makes the same calls as one that was interrupted. That call is
   refused.
 - A program that runs its loop a turn at a time, as some GUIs do, has calls from different turns wait for one another, so
-  they share no round. A long import that such a write has waited for until its timeout is withdrawn.
+  they share no round (loops-06). A long import that such a write has waited for until its timeout is withdrawn.
 - Once a loop runs again, its old calls are running. A write from another thread is then concurrent with them.
 - Under `run_until_complete`, Python raises `KeyboardInterrupt` in whatever code the loop is running. If that is asyncio's
   own, a task may never wake. If it is the poller, that database's writes may raise `Unavailable` until it is opened again.
   `asyncio.run` cancels its task instead.
+- `nest_asyncio` installs no hook in `run_until_complete`, so its runs look like one. A rewind that Ctrl-C left there can
+  still land after a later write, as in 0.2.3.
+- If the database that has taken a commit over is closed, that commit ends `Unavailable` or unknown.
