@@ -622,3 +622,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loops-05](bug-loops-05-write-waits-for-a-broken-lease.md) | a write waits two minutes for a stopped loop to release a broken lease | fixed |
 | [tail-01](bug-tail-01-far-writer-loses-before-it-posts.md) | a far writer loses a race before each post | fixed |
 | [loops-06](bug-loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | open |
+| [spares-07](bug-spares-07-recovery-from-a-rival-round.md) | a checkout that read a rival round recovers without the saved one | fixed |
+| [spares-08](bug-spares-08-gap-left-by-an-older-release.md) | rounds that an older release left without spares cut off later writes | fixed |
+| [spares-09](bug-spares-09-recovery-killed-before-its-mark.md) | after a recovery that was killed, the old `head` can come back and take writes | fixed |
+| [spares-10](bug-spares-10-far-writer-outrun-before-its-swap.md) | a far writer that is outrun while it checks a spare never posts | fixed |
+| [spares-11](bug-spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | open |

@@ -27,7 +27,7 @@ read comes with its own rule.
 
 - **Off.** Whoever builds C first confirms the round before it, by that round's flag.
 - **On.** Rounds before C may lack spares, and a recovery cannot pass a gap. So whoever builds on C first stores all the
-  unsealed rounds. A recovery that can reach a later round therefore reaches C, and knows to wait. The command makes one more
+  unsealed rounds, as after [an older release's round](bug-spares-08-gap-left-by-an-older-release.md). A recovery that can reach a later round therefore reaches C, and knows to wait. The command makes one more
   round, so all writes after its answer are covered.
 
 ## One gate
@@ -84,6 +84,33 @@ of one PUT. The fourth misses a limit of 2 s by 0.1 s.
 Only the newest sound one is read. Older ones add nothing but what was erased or rolled back, and it is passed over too if
 the trail shows a collection since. A denial of the listing counts as "none" only if the bucket says that it was never
 versioned. A store that waits has a spare of every saved write, so there a failure is only a warning.
+
+## What a tester found
+
+The tester was a model, and its times are simulated. Its bugs are spares-07 to spares-11.
+
+**The look before a recovery's swap can be beaten.** Hold the swap, put `head` back, write, delete `head` again, and release
+it: the write was called saved, and is left out. Release 0.2.3's mark stopped that writer. The swap cannot tell, since it names
+an absence, and MinIO ignores an ETag for a missing key. Only an object that is stored *before* the swap could, and no writer can
+tell a paused recovery's mark from a dead one's, which was again-22. A recovery that is retrying reads `head` between tries, so it
+takes a pause or a hung request, and a second loss within it. The guarantees list that as an assumption.
+
+**So can the skipped wait,** but only by a write in the very round that turns the wait on. That is before the command answers, so
+it has the old setting's promise.
+
+**Slow links.** A spare that is over 2 s old is checked for an erasure, and then its round for descent. Each reads `head`, and they
+ran in turn. Now they run together. Each cell is the median number of round trips for a write, 1.2 s from the bucket.
+
+| | 1 writer | 3 writers | 10 writers |
+|---|---|---|---|
+| No wait | 1.2 | 2.6 | 3.1 |
+| 0.2.3 on MinIO | 3.2 | 4.1 | 6.3 |
+| Waiting, reads in turn | 4.2 | 8.2 | 8.7 |
+| Waiting, reads together | 3.2 | 5.9 | 6.1 |
+
+**The simulation's disaster did not finish** in about a third of its seeds on a server like MinIO, at 0.2.3 too. A swap of the
+newest version had made the deleted `head` again, so nothing was lost, and `recover` was right to call the store healthy. The
+scenario now knows that.
 
 ## What no rule can do
 

@@ -29,14 +29,15 @@ async def lose_head_during_a_write(world, fault="hold", after_s=3):
     return a, b, writing, spare
 
 
+@pytest.mark.parametrize("discard", [False, True])
 @pytest.mark.parametrize("to", [None, HOME, NEW])
 @virtual
-async def test_a_recovery_does_not_go_on_without_a_write_that_was_saved_after_its_survey(to):
+async def test_a_recovery_does_not_go_on_without_a_write_that_was_saved_after_its_survey(to, discard):
     with World() as world:
         world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world)
         upload = world.bucket.place(to or HOME).inject("hold", "PUT", client="b", when=lambda key: "/parts/" in key)
-        recovering = asyncio.ensure_future(recover_to(b, to))
+        recovering = asyncio.ensure_future(recover_to(b, to, discard=discard))
         await upload.reached()
         world.bucket.heal(spare)
         await asyncio.sleep(1)

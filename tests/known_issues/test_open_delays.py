@@ -50,3 +50,19 @@ async def test_each_of_sixteen_far_writers_of_large_commits_gets_through(world):
     nodes = [await world.start(f"far{n}") for n in range(16)]
     waits = await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
     expect(max(waits) < 2 * (3 + 12 * 0.25), f"a write took {max(waits):.0f} s")
+
+
+@open_bug("spares-11")
+@virtual
+async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(world):
+    async def write(node):
+        for _ in range(5):
+            began_at = true_time()
+            await node.db.commit(add={"n": 1})
+            waits.append(true_time() - began_at)
+
+    world.bucket.profile, world.bucket.is_behind_proxy, waits = "s3", True, []
+    nodes = [await world.start(f"far{n}", timeout=120) for n in range(10)]
+    world.bucket.distances_s |= {node.name: 1.2 for node in nodes}
+    await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
+    expect(max(waits) < 3 + 12 * 1.26, f"a write took {max(waits):.0f} s")

@@ -12,9 +12,12 @@ from upkeep_helpers import fill, head_of, joined_records, lose_spares, recover
 
 from bucketlog import Error, InvalidInput, JoinRefused, OutcomeUnknown
 from bucketlog.protocol.encoding import pack, unpack
+from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.index import Index
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import VirtualBucket
+from bucketlog_lab.simulation.liveness import bound_s
+from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.scenario import simulate
 from bucketlog_lab.simulation.world import World
 
@@ -75,6 +78,55 @@ async def test_a_write_outlives_head_and_its_writer_though_earlier_rounds_had_no
     await recover(b)
     assert len(await joined_records(world)) == 6
     assert head_of(world).index.waits_for_spares
+
+
+@virtual
+async def test_a_write_outlives_head_though_an_older_release_left_rounds_with_no_spare(world, monkeypatch):
+    a, b, c = [await world.start(name, follow=False) for name in "abc"]
+    frame = Draft.frame
+    with monkeypatch.context() as older:  # it states nothing in a round, and does not wait on Amazon S3
+        older.setattr(Draft, "frame", lambda draft, after, time, *_: frame(draft, after, time))
+        await a.run(a.db.set_wait_for_spares(True))
+        await a.run(fill(a.db, 3))
+    await lose_spares(world)
+    await b.run(b.db.put("last", 1))
+    world.bucket.delete("head")
+    await recover(c)
+    assert len(await joined_records(world)) == 4
+
+
+@virtual
+async def test_a_write_over_a_slow_link_takes_three_round_trips(world):
+    world.bucket.is_behind_proxy = True
+    a = await world.start("a")
+    await a.run(fill(a.db, 2))
+    world.bucket.distances_s["a"] = 1.5
+    await a.run(fill(a.db, 2))
+    began_at = true_time()
+    await a.run(a.db.put("k", 1))
+    assert true_time() - began_at < 3.5 * 1.5
+
+
+@virtual
+async def test_a_far_writer_that_is_outrun_while_it_checks_a_spare_is_not_starved():
+    async def run_commands():
+        while True:
+            node = await world.start("near", follow=False)
+            await node.run(node.db.put("near", 1))
+            await node.run(node.db.close())
+
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        world.bucket.is_behind_proxy = True
+        far = await world.start("far", timeout=60)
+        world.bucket.distances_s["far"] = 0.6
+        commands = asyncio.create_task(run_commands())
+        await asyncio.sleep(2)
+        for _ in range(12):
+            await asyncio.sleep(0.05)
+            began_at = true_time()
+            await far.run(far.db.put("far", 1))
+            assert true_time() - began_at < bound_s(0.6, is_large=False, dead_combiners=0)
+        assert commands.cancel()
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -151,3 +203,8 @@ async def test_a_crowd_still_shares_rounds_when_every_spare_is_late():
 def test_a_simulated_store_that_waits_keeps_its_promises_through_a_disaster(seed):
     result = simulate(seed, waits_for_spares=True, is_versioned=True, loses_bucket=True, relocates=False)
     assert result.violations == []
+
+
+@pytest.mark.parametrize("seed", [1, 2, 4])
+def test_a_simulated_store_keeps_its_promises_when_a_swap_makes_head_again(seed):
+    assert simulate(seed, is_like_minio=True, loses_bucket=True, relocates=False).violations == []

@@ -44,6 +44,7 @@ _NO_SYSTEM_KEYS: Final = 8
 _CARRIES_ALL: Final = 16
 _SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
 _NO_WAIT: Final = 64  # its writes are saved without waiting for its spare
+_FOLLOWS_SPARES: Final = 128  # its maker saw to it that every unsealed round before it has a spare
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
@@ -131,6 +132,10 @@ class Frame(Struct, frozen=True, gc=False):
     def waits_for_spare(self) -> bool:
         """The store's setting as of this round, so that whoever reads a verdict here knows when to report it."""
         return not self.flags & _NO_WAIT
+
+    @property
+    def follows_spares(self) -> bool:
+        return bool(self.flags & _FOLLOWS_SPARES)
 
     @property
     def start(self) -> int:
@@ -322,7 +327,7 @@ class Draft(Struct):
         self.notes.append(note)
         self.commit += verdict is Verdict.COMMITTED
 
-    def frame(self, after: Position, time: float, waits_for_spare: bool = True) -> Frame:
+    def frame(self, after: Position, time: float, waits_for_spare: bool = True, follows_spares: bool = False) -> Frame:
         carried = self.carried or Changes()
         body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
@@ -331,7 +336,7 @@ class Draft(Struct):
             flags = _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
             if len(self.changes.keys) <= _MOST_MARKS:
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
-        flags |= _NO_WAIT * (not waits_for_spare)
+        flags |= _NO_WAIT * (not waits_for_spare) | _FOLLOWS_SPARES * follows_spares
         split = _split(self.ids)
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)

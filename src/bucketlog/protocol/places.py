@@ -117,6 +117,11 @@ def stop_notice(round: int, cause: str) -> bytes:
     return STOP_NOTICE + f"{round} {cause}. Run `bucketlog recover`.\n".encode()
 
 
+def recovery_mark(round: int) -> bytes:
+    """The end mark of the log that was recovered, given the round from which the recovery starts."""
+    return stop_notice(round, "began a recovery, and `head` went back")
+
+
 def is_end_mark(data: bytes) -> bool:
     """Under a spare's name, it says that a place makes no such round, and is what its `head` should be instead."""
     return data.startswith(STOP_NOTICE) or forward_in(data) is not None

@@ -16,7 +16,8 @@ stored while `head` could still be swapped.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
+from functools import partial
 from typing import Final, TypeVar
 
 from bucketlog.bucket.checksums import is_etag_of
@@ -28,10 +29,11 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
-from bucketlog.protocol.places import is_end_mark, stop_notice
+from bucketlog.protocol.places import is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.replica.late_uploads import get_start, spare_unsealed
+from bucketlog.replica.late_uploads import get_start, spare_unsealed, take_back_if_erased
+from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import stop
 
@@ -73,25 +75,34 @@ class Confirmer:
 
     async def before_swap(self, head: Head) -> None:
         """Whoever made its last round may have died before securing it."""
-        if head.frames and self.must_wait_for(frame := head.frames[-1]):
-            await self._secure(frame, _lineage_before(head, frame), self._replica.known.etag, is_own=False)
-        if [each.waits_for_spare for each in head.unsealed()[-2:]] == [False, True]:
-            # The store has just begun to wait. Earlier rounds may lack spares, and a recovery cannot pass a gap.
+        if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
+            return
+        if self.must_wait_for(frame):
+            async with AsyncExitStack() as checks:
+                await self._secure(frame, _lineage_before(head, frame), self._replica.known.etag, False, checks)
+        if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
+        await _mark_recovered_end(self._client, head)
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
-        await self._secure(frame, lineage_before, etag, is_own)
-        if self._client.env.age_s(shown) > PROMPT_SPARE_S and not await _answered(self._is_still_in_log(frame)):
-            raise Unavailable(f"The store may have been recovered without round {frame.round}, whose spare came late")
+        async with AsyncExitStack() as checks:
+            await self._secure(frame, lineage_before, etag, is_own, checks)
+            if self._client.env.age_s(shown) > PROMPT_SPARE_S and not await _answered(self._is_still_in_log(frame)):
+                raise Unavailable(
+                    f"The store may have been recovered without round {frame.round}, whose spare came late"
+                )
         self._confirmed = frame.chain
 
-    async def _secure(self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool) -> None:
+    async def _secure(
+        self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool, checks: AsyncExitStack
+    ) -> None:
+        """A spare that it stores is checked for an erasure while the caller goes on, and `checks` waits for that."""
         if frame.chain == self._secured:
             return
         client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(get_start(client, names.ANCHOR, _START_BYTES))
         try:
-            if notice := await _answered(self._claim_spare(key, frame, is_own)):
+            if notice := await _answered(self._claim_spare(key, frame, is_own, checks)):
                 await self._stop_store(frame, etag, is_own, notice)
                 raise Unavailable(
                     f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
@@ -107,7 +118,7 @@ class Confirmer:
             await stop(anchor)
         self._secured = frame.chain
 
-    async def _claim_spare(self, key: str, frame: Frame, is_absent: bool) -> bytes | None:
+    async def _claim_spare(self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack) -> bytes | None:
         """None once it is the round's. Otherwise, what `head` should be instead."""
         client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
         makers_until = self._replica.known.advanced_at + _MAKERS_TIME_S
@@ -127,6 +138,9 @@ class Confirmer:
                     await asyncio.sleep(_LOOK_GAP_S)
                     return await attempt()
             if isinstance(stored := await spares.put(key, [frame]), Stored):
+                check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
+                checks.push_async_callback(stop, check)
+                checks.push_async_exit(partial(_wait_unless_cancelled, check))
                 return True
             was_guessed, is_absent = is_absent, False
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
@@ -179,6 +193,11 @@ async def _answered(work: Awaitable[T]) -> T:
         raise Unconfirmed(error.problem, advice=error.advice) from error
 
 
+async def _wait_unless_cancelled(task: Awaitable[object], _: object, error: BaseException | None, __: object) -> None:
+    if not isinstance(error, asyncio.CancelledError):
+        await task
+
+
 async def _is_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
     """MinIO fails every read of an object that has rotted, but still lists its ETag."""
     entry = await client.look_up(key)
@@ -219,6 +238,14 @@ async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
     """No spare follows a place's last round, so that `head` could be put back and take writes. This takes the name."""
     with suppress(Unavailable):
         await client.swap(names.spare_after(last), mark, CREATE)
+
+
+async def _mark_recovered_end(client: BucketClient, head: Head) -> None:
+    """A recovery may have been killed just after its swap. One try, since it may have done without that very object."""
+    lineage, at = head.index.lineages[-1], head.position
+    if lineage.cause == "recover" and lineage.fork and head.frames[-1].is_reset and lineage.commit == at.commit:
+        key, mark = names.spare_after(lineage.fork), recovery_mark(at.round - 1)
+        await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
 
 
 def spares_of_unsealed(head: Head) -> set[str]:

@@ -39,7 +39,7 @@ class Spares:
         self._in_doubt: dict[bytes, Head] = {}  # by chain
 
     async def put(self, key: str, frames: list[Frame]) -> Stored | Unknown:
-        """One try."""
+        """One try. If it is stored, `take_back_if_erased` must follow."""
         body = encode_segment(key, self._store_id, frames)[1]
         # A slow link may hide an upload's progress, so a try gets longer than the last took, if its size needs that.
         least_s = self._client.short_timeout_s(HEAD_TIMEOUT_S)
@@ -47,8 +47,6 @@ class Spares:
         began_at = self._client.env.now()
         reply = await self._client.bucket.put(key, body, replaces=CREATE, timeout_s=timeout_s)
         self._put_took_s = self._client.env.now() - began_at
-        if isinstance(reply, Stored):
-            await take_back_if_erased(self._client, key, frames)
         return reply
 
     def note_outage(self) -> None:
@@ -105,7 +103,9 @@ class Spares:
             at, self._unspared = head.position, None
             after = max(self._spared_through, head.index.snapshots[-1].position.round)  # an erasure may be under way
             if frames := [frame for frame in head.unsealed() if frame.round > after]:
-                reply = await self.put(names.spare(at.lineage, at.round, at.chain), frames)
+                reply = await self.put(key := names.spare(at.lineage, at.round, at.chain), frames)
+                if isinstance(reply, Stored):
+                    await take_back_if_erased(self._client, key, frames)
                 if isinstance(reply, Unknown) and reply.status != 412:  # which means that an earlier try landed
                     self._unspared = self._unspared or head
                     longest_s = _HURRIED_PAUSE_S if self._client.env.now() < self._hurries_until else math.inf

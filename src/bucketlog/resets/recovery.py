@@ -36,7 +36,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import STOP_NOTICE, Home, backup_head, is_end_mark, stop_notice
+from bucketlog.protocol.places import STOP_NOTICE, Home, backup_head, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -282,7 +282,7 @@ class _Recovery:
             recent = []
         await self._take_outputs()
         write, [frame] = WriteState(), new_head().frames
-        write.id, mark = id, stop_notice(start.round, "began a recovery, and `head` went back")
+        write.id, mark = id, recovery_mark(start.round)
         with naming_writes(write):
             async with self._withdrawn_if_refused(uploaded):
                 kept = await self._before_replacing(client, found, found)

@@ -86,7 +86,8 @@ class Salvage:
         def may_have_news(key: str) -> bool:
             """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
             is_newer = not is_sound and self._listed[key] + _DATE_ROUNDING_S >= held.time
-            return named[key] > held.round or is_newer or ("/heads/" in key and named[key] == held.round)
+            may_be_rival = named[key] == held.round and ("/heads/" in key or _is_segment(key))
+            return named[key] > held.round or is_newer or may_be_rival
 
         notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
         await in_lanes([*filter(may_have_news, named), *notes], self._note_object)

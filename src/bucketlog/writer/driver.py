@@ -277,6 +277,8 @@ class Writer:
         if (head := (known := self._replica.known).head) is None:
             return
         await self.rounds.prepare(head, swap.may_be_last)
+        if self._replica.known.round > head.position.round:  # a far writer that never lost would never post
+            return self.machine.swap_ended(Ending.OUTDATED, self._env.now())
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []

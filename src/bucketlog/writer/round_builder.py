@@ -100,7 +100,8 @@ class RoundBuilder:
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
-        frame = draft.frame(after, self._client.fine_time(), index.waits_for_spares)
+        follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
+        frame = draft.frame(after, self._client.fine_time(), index.waits_for_spares, follows_spares)
         self._built = None if agenda.large or not self._ahead else (head.position.chain, frame.chain, judge.written)
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))

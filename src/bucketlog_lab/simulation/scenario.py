@@ -57,6 +57,7 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
     bucket.is_behind_proxy, bucket.is_versioned = plan.waits_for_spares, plan.is_versioned
+    bucket.is_like_minio = plan.is_like_minio
     with (
         _without_cycle_collection(),
         World(seed, plan.tuning, bucket) as world,

@@ -67,6 +67,8 @@ class Witness:
         if before is None:
             return
         frame = head.frames[-1]
+        if frame.follows(before.position):  # MinIO lets a swap make a deleted `head` again, and then nothing is lost
+            self._stage.is_bucket_lost = False
         verdicts = [Verdict(verdict).name.lower() for verdict in frame.verdicts()]
         self._stage.note(
             f"round {frame.round}, commit {frame.commit}: {verdicts}, combiner {head.combining.combiner!r}"
