@@ -9,7 +9,7 @@ from msgspec import json
 from places import FAR, HOME, NEW, contents, recover_to, start_at
 from upkeep_helpers import head_of
 
-from bucketlog import NotLive
+from bucketlog import Conflict, NotLive
 from bucketlog.protocol.places import forward_in
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
@@ -191,3 +191,28 @@ async def test_a_clone_that_was_made_during_a_move_does_not_finish_it():
         with pytest.raises(NotLive, match=UNLISTED):
             await b.run(b.db.move(NEW))
         assert contents(world.bucket.place(NEW, FAR)) == before
+
+
+@pytest.mark.parametrize("named_by", ["the settings", "an option"])
+@virtual
+async def test_a_forced_recovery_does_not_take_the_healthy_store_under_another_name_for_a_clone(named_by):
+    with World() as world:
+        await with_second_endpoint(world, lambda objects: objects)
+        own, options = (FAR, {}) if named_by == "the settings" else (None, {"endpoint": FAR})
+        b = await start_at(world, "b", HOME, own, follow=False)
+        before = world.bucket.read("head")
+        with pytest.raises(Conflict, match=r"is healthy|another name"):
+            await recover_to(b, HOME, force=True, **options)
+        assert world.bucket.read("head") == before
+
+
+@pytest.mark.parametrize("named_by", ["the settings", "an option"])
+@virtual
+async def test_a_clone_is_recovered_by_force_while_the_original_is_silent(named_by):
+    with World() as world:
+        await with_second_endpoint(world, dict)
+        own, options = (FAR, {}) if named_by == "the settings" else (None, {"endpoint": FAR})
+        b = await start_at(world, "b", HOME, own, follow=False)
+        cut_off_first_endpoint(world)
+        await recover_to(b, HOME, force=True, **options)
+        await (await start_at(world, "c", HOME, FAR)).db.put("k", 1)

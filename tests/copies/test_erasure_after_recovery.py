@@ -8,7 +8,7 @@ import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
-from upkeep_helpers import fill, joined_records, records, spares_in
+from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import erasures
@@ -562,6 +562,77 @@ async def test_a_recovery_in_place_keeps_the_history_since_an_erasure():
     with World() as world:
         a, _ = await backed_up(world)
         await a.run(erase(a.db))
+        await fill(a.db, 3)
+        await asyncio.sleep(5)
+        before = set(world.bucket.keys("lineages/"))
+        world.bucket.delete("head")
+        assert "erased" not in (await recover_to(a, None)).finding.lower()
+        assert before <= set(world.bucket.keys("lineages/"))
+
+
+async def cut_off_erasure(world, a):
+    await a.db.put("token", 1)
+    failing = world.bucket.inject("internal", "DELETE", "lineages/")
+    with pytest.raises(Unfinished):
+        await a.run(erase(a.db))
+    world.bucket.heal(failing)
+
+
+@pytest.mark.parametrize("way_back", ["move", "recover"])
+@virtual
+async def test_an_earlier_erasure_that_was_cut_off_takes_no_commit_that_a_recovery_lacked(way_back, caplog):
+    with World() as world:
+        [a] = await idle(world, "a")
+        await cut_off_erasure(world, a)
+        await a.run(a.db.backup(BACKUP, endpoint=FAR))
+        await a.db.put("later", SECRET)
+        await a.run(a.db.move(NEW, endpoint=FAR))
+        world.bucket.place(NEW, FAR).objects.clear()
+        await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
+        lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
+        if way_back == "move":
+            await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
+            told = caplog.text
+        else:
+            world.bucket.place(NEW, FAR).delete("head")
+            told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        assert lacked and set(lacked) <= set(holding(world.bucket))
+        assert "gc --keep-history 0" in told
+
+
+@pytest.mark.parametrize("first_at", [None, NEW])
+@virtual
+async def test_a_second_recovery_keeps_the_commits_that_the_first_discarded(first_at):
+    with World() as world:
+        a, b = await idle(world, "a", "b")
+        await a.db.put("token", 1)
+        await asyncio.sleep(5)
+        earlier = dict(world.bucket.objects)
+        await a.run(erase(a.db))
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await b.db.put("discarded", SECRET)
+        await asyncio.sleep(5)
+        await recover_to(a, first_at, discard=True)
+        discarded, a = holding(world.bucket), await start_at(world, "a", first_at or HOME, follow=False)
+        await asyncio.sleep(5)
+        world.bucket.place(first_at or HOME).delete("head")
+        assert "gc --keep-history 0" in (await recover_to(a, first_at and HOME)).finding
+        assert discarded and set(discarded) <= set(holding(world.bucket))
+
+
+@virtual
+async def test_a_recovery_in_place_keeps_the_history_since_an_erasure_that_kept_an_imports_snapshot():
+    with World() as world:
+        a, b = await idle(world, "a", "b")
+        await fill(a.db, 3)
+        uploading = world.bucket.inject("hold", "PUT", "lineages/", client="a", when=lambda key: "/snapshots/" in key)
+        importing = asyncio.ensure_future(bulk_import(a.db, {f"row/{n}": n for n in range(100)}))
+        await uploading.reached()
+        await b.db.snapshot()  # so the import's is named by an earlier round than its own
+        world.bucket.heal()
+        await importing
+        await a.run(a.db.gc(keep_history=0))
         await fill(a.db, 3)
         await asyncio.sleep(5)
         before = set(world.bucket.keys("lineages/"))

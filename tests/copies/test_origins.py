@@ -129,3 +129,21 @@ async def test_where_only_head_is_ever_lost_no_recovery_is_refused_and_no_checko
             await recover_to(rng.choice(nodes), None)
         for node in *nodes, await start_at(world, "new", world.bucket.url):
             assert set(await records(node.db)) == written
+
+
+@virtual
+async def test_a_recovery_that_leaps_to_a_rewind_keeps_the_earlier_recoveries_among_its_lineages():
+    with World(tuning=ON_REQUEST) as world:
+        a, follower, asleep = await idle(world, "a", "follower", "asleep")
+        await asleep.db.put("first", 1)
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        saved = await follower.db.put("second", 1)
+        await a.db.put("undone", 1)
+        await a.db.rewind(saved.commit)
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        await recover_to(asleep, None)
+        await asleep.db.sync(saved.commit, lineage=saved.lineage)
+        assert list(await records(follower.db)) == ["first", "second"]

@@ -47,3 +47,23 @@ async def test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_n
         (log := b.machine.path / ".bucketlog/state/log").write_bytes(bytes(log.stat().st_size))
         with expect_no(Diverged, "lost a write"):
             assert await records((await world.start("b", follow=False)).db) == expected
+
+
+@open_bug("recover-03")
+@virtual
+async def test_a_checkout_between_two_rewinds_that_a_recovery_leapt_over_catches_up():
+    with World(tuning=ON_REQUEST) as world:
+        a, between, asleep = [await world.start(name, follow=False) for name in ("a", "between", "asleep")]
+        await asleep.db.put("first", 1)
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        await recover_to(a, None)
+        for node in between, a:
+            saved = await node.db.put(node.name, 1)
+            await node.db.put("undone", 1)
+            await node.db.rewind(saved.commit)
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        await recover_to(asleep, None)
+        with expect_no(Diverged):
+            assert await records(between.db) == await records(asleep.db)

@@ -211,7 +211,8 @@ class _Collector:
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
         notes = [setting.noting(self._history_s)] * self._changes_setting
-        last_round = self._oldest.position.round
+        # A reset's manifest is named by the round at which its upload began, and must not pass for an erased one.
+        last_round = min(at := self._oldest.position.round, names.round_of(self._oldest.key) or at)
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
             notes.append(erasures.noting(last_round))
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]

@@ -3,7 +3,7 @@ since it spares whatever a recovery left behind.
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec import Struct
@@ -14,6 +14,7 @@ from bucketlog.errors import Corrupt, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.erasures import erased_through
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
+from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.resets.standing import examine
@@ -25,6 +26,12 @@ class Dropped(Struct, frozen=True):
     erased: int  # the last round of it, by the store's own note
     collected: int  # by the trail, which also shows a shortened history, and the erasures of releases that made no note
     kept_since: float  # a collection of what is older than this erases nothing
+    lineages: Sequence[Lineage] = ()  # the store's, for the recoveries among them
+
+    def spares(self, last_round: int) -> bool:
+        """Whether a place that came that far may hold the last copy of commits which a later recovery left out."""
+        forks = [each.fork.round for each in self.lineages if each.fork and each.cause == "recover"]
+        return any(max(self.erased, self.collected) <= fork < last_round for fork in forks)
 
     def is_held_by(self, rounds: Mapping[str, int], copy: Head | None) -> bool:
         """Of a place with those objects, and that last `head`. An erasure there would have left none of its history."""
@@ -65,9 +72,12 @@ class Purge(Struct, frozen=True):
             ) from error
 
 
-def plan_purge(dropped: Dropped, rounds: Mapping[str, int], copy: Head | None, held_round: int) -> Purge | None:
-    """For a recovery from that round, at a place with those objects and that last `head`."""
-    if dropped.is_held_by({key: round for key, round in rounds.items() if round <= held_round}, copy):
+def plan_purge(
+    dropped: Dropped, rounds: Mapping[str, int], copy: Head | None, held_round: int, last_round: int
+) -> Purge | None:
+    """For a recovery from `held_round`, at a place with those objects, that last `head`, and its `last_round`."""
+    older = {key: round for key, round in rounds.items() if round <= held_round}
+    if dropped.is_held_by(older, copy) and not dropped.spares(max([last_round, *older.values()])):
         return Purge(0)
     unfinished = Purge(held_round + RECOVERY_GAP // 2)  # an earlier try may be from before the erasure
     return unfinished if dropped.erased and any(map(unfinished.takes, rounds, rounds.values())) else None
@@ -87,7 +97,7 @@ async def kept_by_move(client: BucketClient, forward: Forward, rounds: Mapping[s
 async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Head) -> None:
     """For a move back, by a store that has been recovered since, and so refers to nothing that it left there.
 
-    Unless it has been erased, that stays: it may be the last copy of commits that a recovery left out.
+    Unless it has been erased since, that stays: it may be the last copy of commits that a recovery left out.
     """
     forward, at = (await examine(client)).forward, ours.position
     if not (
@@ -95,14 +105,15 @@ async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Hea
     ):
         return
     collected = [round for round in await read_collected_rounds(checkout.client, at.store_id) if round <= at.round]
-    dropped = Dropped(await checkout.read(erased_through, None), max([0, *collected]), at.time - ours.index.history_s)
-    if dropped.is_held_by(rounds, await kept_by_move(client, forward, rounds)):
+    erased, kept_since = await checkout.read(erased_through, None), at.time - ours.index.history_s
+    dropped = Dropped(erased, max([0, *collected]), kept_since, ours.index.lineages)
+    if not dropped.spares(forward.round) and dropped.is_held_by(rounds, await kept_by_move(client, forward, rounds)):
         await client.delete([key for key in rounds if "/heads/" not in key])
         await client.delete([key for key in rounds if "/heads/" in key])  # last, since a rerun needs it
     else:
         logger.warning(
-            "%s keeps objects from before a recovery, which may hold commits that it left out, or values that a "
-            "release before 0.3.0 ERASED. To delete them, run `bucketlog gc --keep-history 0` after the move.",
+            "%s keeps objects from before a recovery, which may hold commits that it left out, and ERASED values. "
+            "To delete them, run `bucketlog gc --keep-history 0` after the move.",
             client.bucket.url,
         )
 

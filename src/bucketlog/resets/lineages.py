@@ -28,7 +28,7 @@ def ancestors(
         ids = [lineage.id for lineage in known]
         known = noted + (known[ids.index(noted[-1].id) + 1 :] if noted[-1].id in ids else [])
     if shared := [number for number, lineage in enumerate(known, 1) if lineage.id in passed]:
-        known = known[: shared[-1]]
+        known = known[: max(shared[-1], len(noted))]  # a leap to a snapshot passes over some that the records name
     elif disputed:  # a fork of the other history would vouch for checkouts that hold its commits
         known = [each for each in known if each in noted or not each.fork or each.fork.round + 1 < disputed[0]]
     else:  # what the index lacks, the names of objects show

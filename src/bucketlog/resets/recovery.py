@@ -53,6 +53,7 @@ from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
+from bucketlog.resets.second_names import note_own_alias, require_another_server
 from bucketlog.resets.stand_in import stand_in_for
 from bucketlog.resets.standing import (
     Standing,
@@ -94,8 +95,9 @@ async def recover(
         await checkout.env.offload(partial(checkout.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
-    if not force and (home := original_of(checkout.bucket, remembered_home(checkout), checkout.folder)):
-        await checkout.residence.is_home(home)  # the checkout notes it if this is only another name for the server
+    await note_own_alias(checkout, to, force)
+    if to:
+        await require_another_server(checkout, to)
     async with (
         stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
         aclosing(checkout.client.at(checkout.bucket.url)) as origin,
@@ -410,11 +412,11 @@ class _Recovery:
             copy = target.last_head or (await kept_by_move(client, forward, rounds) if forward else None)
         except Unavailable as error:
             return self._do_without(error)
-        dropped = Dropped(erased, collected, held.time - self._history_s())
-        purge = plan_purge(dropped, rounds, copy, held.round)
+        lineages = noted_in(self._checkout.view())
+        dropped = Dropped(erased, collected, held.time - self._history_s(), lineages)
+        purge = plan_purge(dropped, rounds, copy, held.round, target.found.round)
         if purge and self._is_elsewhere and not (target.found.store_id or self._predecessors.has_met_target):
-            noted = [each.id for each in noted_in(self._checkout.view())]
-            purge = replace(purge, lineages={*noted, *self._salvage.ancestry.lineages})
+            purge = replace(purge, lineages={*(each.id for each in lineages), *self._salvage.ancestry.lineages})
         if purge and self._left_out.commit is None:
             self._purge = purge
             self._on_erasures = (
@@ -422,7 +424,7 @@ class _Recovery:
             )
             rounds = {key: round for key, round in rounds.items() if not purge.takes(key, round)}
             copy = copy if purge.first_round else None
-        if plan_purge(replace(dropped, collected=began), rounds, copy, held.round):
+        if plan_purge(replace(dropped, collected=began, lineages=()), rounds, copy, held.round, target.found.round):
             self._on_erasures += (
                 " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
             )

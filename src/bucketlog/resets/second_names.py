@@ -1,0 +1,35 @@
+"""A recovery must not take the store, under a second name for its server, for a copy that it may replace."""
+
+from contextlib import aclosing, suppress
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.checkout import Checkout, is_alias, original_of
+from bucketlog.errors import Conflict, Unavailable
+from bucketlog.protocol.places import show_endpoint
+from bucketlog.resets.noted_home import remembered_home
+from bucketlog.resets.standing import is_same_address
+
+
+async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: bool) -> None:
+    """Tests an endpoint that is not listed. A forced recovery at another place does not depend on it."""
+    home = original_of(checkout.bucket, remembered_home(checkout), checkout.folder)
+    if home and not force:
+        await checkout.residence.is_home(home)
+    elif home and to and is_same_address(to.bucket, checkout.bucket):
+        with suppress(Unavailable):  # a dry run may have keys that only read
+            await checkout.residence.is_home(home)
+
+
+async def require_another_server(checkout: Checkout, to: BucketClient) -> None:
+    """Otherwise the recovery would close the very place that it is about to open."""
+    own = checkout.bucket
+    if to.bucket.url != own.url or to.bucket.endpoint == own.endpoint:
+        return
+    async with aclosing(checkout.client.at(own.url)) as known:
+        known.patience_s /= 3
+        with suppress(Unavailable):
+            if await is_alias(to, known):
+                raise Conflict(
+                    f"{show_endpoint(to.bucket.endpoint)} is another name for this server, so nothing was changed. "
+                    "To recover the store where it is, leave out --to and the server."
+                )
