@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import textwrap
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.handoff.line import address_of
-from bucketlog.leases import holder_files
+from bucketlog.leases import ancestry, holder_files
 from bucketlog_lab.store import Fault
 
 # `put` tries to put `k`, and prints how that ended.
@@ -268,6 +269,65 @@ def test_a_program_that_blocks_its_holders_loop_during_a_release_is_saved(outcom
     assert outcomes(main) == ["saved", "saved"]
 
 
+def test_a_write_that_one_release_refuses_does_not_wait_for_another_that_it_blocks(outcomes):
+    main = """
+    async def hold(db, name, is_sent, stalled):
+        async with db.lease(name) as lease:
+            finish = lease._lease.finish
+
+            async def finish_late():
+                if is_sent:
+                    await finish()
+                stalled.set()
+                await asyncio.Event().wait()
+
+            lease._lease.finish = finish_late
+
+    async def main():
+        async with bucketlog.aio.open() as inner:
+            holding = []
+            for name, is_sent in ("x", False), ("y", True), ("z", False):
+                holding.append(asyncio.create_task(hold(inner, name, is_sent, stalled := asyncio.Event())))
+                await stalled.wait()
+            subprocess.run(PUT, timeout=100)
+            put()
+
+    asyncio.run(main())
+    """
+    assert outcomes(main) == ["saved", "saved"]
+
+
+@pytest.mark.parametrize(("is_cancelled", "outcome"), [(False, "saved"), (True, "refused")])
+def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_commit(outcomes, is_cancelled, outcome):
+    main = f"""
+    from bucketlog.jobs.custody import Custody
+    from bucketlog.leases import releases
+    commit_end, cancels, releases._LONGEST_WAIT_S = Custody._commit_end, ["j"] * {is_cancelled}, 3
+
+    async def commit_end_late(*args):
+        with db.unfenced():
+            cancels and db.jobs.cancel(cancels.pop())
+        await commit_end(*args)
+        has_ended.set()
+        await has_written.wait()
+
+    async def main():
+        async with bucketlog.aio.open() as inner:
+            await inner.jobs.submit("job", id="j")
+            working = asyncio.create_task(inner.work({{"job": lambda job: None}}, until_idle=True))
+            await has_ended.wait()
+            if not {is_cancelled}:  # it would wait for two minutes
+                subprocess.run(PUT, timeout=100)
+            put()
+            has_written.set()
+            await working
+
+    Custody._commit_end, has_ended, has_written = commit_end_late, asyncio.Event(), asyncio.Event()
+    asyncio.run(main())
+    """
+    assert set(outcomes(main)) == {outcome}
+
+
 @ON_LINUX
 def test_a_command_that_is_handed_to_another_process_stays_under_its_ancestors_leases(outcomes, cli):
     cli.start("follow")
@@ -339,6 +399,68 @@ def test_a_lease_is_given_back_if_it_cannot_be_listed(outcomes):
         unlabelled()
     """
     assert outcomes(main) == ["failed", "0", "saved", "refused"]
+
+
+def test_a_runner_that_cannot_list_a_lease_leaves_the_job_for_another(outcomes):
+    main = """
+    from bucketlog.leases import holder_files
+    folders, holder_files.FOLDERS = holder_files.FOLDERS, ["/dev/null"]
+    db.jobs.submit("job")
+    report = db.work({"job": lambda job: print("ran")}, until_idle=True)
+    print(report.failed, *report.cannot_start)
+    holder_files.FOLDERS = folders
+    db.work({"job": lambda job: print("ran")}, until_idle=True)
+    """
+    assert outcomes(main) == ["0", "job", "ran"]
+
+
+@pytest.mark.parametrize("can_remove", [True, False])
+def test_a_holders_file_moves_on_when_its_folder_fills_or_is_closed_to_it(tmp_path, monkeypatch, can_remove):
+    def replace(draft, path, replace=os.replace):
+        if Path(path).parent == folders[0]:
+            raise OSError
+        replace(draft, path)
+
+    folders = [tmp_path / "first", tmp_path / "second"]
+    for folder in folders:
+        folder.mkdir()
+    monkeypatch.setattr(holder_files, "FOLDERS", folders)
+    (file := holder_files.HolderFile("a", [])).write(holder_files.Unlisted(0))
+    monkeypatch.setattr(os, "replace", replace)
+    if not can_remove:
+        monkeypatch.setattr(holder_files, "remove_note", lambda path: None)
+    for number in range(1, 200):
+        file.write(holder_files.LatestLoss("store", "x", number))
+        assert holder_files.read_listing("a").losses["store"].number == number
+
+
+@ON_LINUX
+def test_another_users_file_counts_unless_a_living_holder_shows_it_to_be_forged(tmp_path, monkeypatch):
+    monkeypatch.setattr(holder_files, "FOLDERS", [str(tmp_path)])
+    living = ancestry.own_id()
+    dead = f"{int(living, 16) ^ 1:x}"  # whose process id has been given again
+    for holder in living, dead:
+        holder_files.HolderFile(holder, []).write(holder_files.LatestLoss("store", "x", 1))
+    stat = os.stat
+
+    def as_another_users(path, **options):
+        status = stat(path, **options)
+        return os.stat_result((*status[:4], 54321, *status[5:])) if str(tmp_path) in str(path) else status
+
+    monkeypatch.setattr(os, "stat", as_another_users)
+    assert holder_files.read_listing(dead).losses and not holder_files.read_listing(living)
+
+
+@ON_LINUX
+def test_processes_that_start_together_in_pid_namespaces_of_their_own_have_different_names():
+    sandbox = "unshare --user --map-root-user --pid --fork --mount-proc"
+    if subprocess.run(f"{sandbox} true", shell=True).returncode:
+        pytest.skip("no PID namespace can be made here")
+    program = "from bucketlog.leases import ancestry as it; print(it._id(1, 100), flush=True); open(0).read()"
+    command, pipe = [*sandbox.split(), sys.executable, "-c", program], subprocess.PIPE
+    with ExitStack() as stack:
+        twins = [stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe)) for _ in range(2)]
+        assert len({twin.stdout.readline() for twin in twins}) == 2
 
 
 def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):

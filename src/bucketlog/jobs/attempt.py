@@ -48,6 +48,7 @@ NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot 
 FAREWELL_S: Final = 10.0  # for the bucket, once the runner must end
 _LAST_UPLOAD_S: Final = FAREWELL_S / 2  # the rest is for the completion, without which the job would run again
 _STRAGGLER_LOOK_S: Final = 1.0
+_LOSSES: Final = "cancelled", "lost"  # outcomes after which a callable's work stays refused
 _BRIEF_S: Final = 1.0  # the longest that a busy slot stays in line, and so keeps its next job waiting
 
 
@@ -112,6 +113,7 @@ class LiveAttempt:
         self._ending = Ending(self._transcript)
         self._stop = asyncio.Event()
         self._stopped_as: Outcome | None = None
+        self._planned_outcome = "lost"  # by the latest try at its completion
         self._is_output_due, self._is_output_shared = job.share_output, False
         self._is_too_late_to_upload = asyncio.Event()
         self._marking: asyncio.Task[None] | None = None  # of its straggler
@@ -435,6 +437,7 @@ class LiveAttempt:
                 error="" if is_cancelled else _short(error),
                 is_output_shared=self._is_output_shared,
             )
+            self._planned_outcome = attempt.outcome
             stored, (saved, jobs) = (
                 self._after(job.stored, attempt),
                 result if result and not is_cancelled else (Request(), {}),
@@ -451,7 +454,7 @@ class LiveAttempt:
         stored = await custody.close(completion, has_result=result is not None)
         taken = custody.claim.attempt("lost", None, error="Its lease ended, and the job is no longer this runner's.")
         attempt = next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
-        self._ending.settle(was_held=attempt.outcome not in ("cancelled", "lost"))
+        self._ending.settle(was_held=attempt.outcome not in _LOSSES)
         return attempt
 
     def _after(self, stored: JobRecord, attempt: Attempt) -> JobRecord:
@@ -479,6 +482,15 @@ class LiveAttempt:
         await self._custody.close(unclaiming)
 
     async def _release(self, lease: HeldLease, completion: Request) -> None:
+        """A write may block this loop as the commit lands, and must then learn of it from the log."""
+        self._ending.note_release(lease if self._planned_outcome not in _LOSSES else None)
+        try:
+            await self._commit_completion(lease, completion)
+        except BaseException:
+            self._ending.note_release(None)
+            raise
+
+    async def _commit_completion(self, lease: HeldLease, completion: Request) -> None:
         """One try carries the next claim. Whatever becomes of that, the completion's preconditions let it land once."""
         find_next = self._find_next
         if find_next and self._frees_slot() and (self._is_in_line or self._may_start_released(completion)):

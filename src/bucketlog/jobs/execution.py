@@ -26,7 +26,8 @@ from bucketlog.jobs.threads import in_thread
 from bucketlog.jobs.transcript import Transcript
 from bucketlog.leases.blocks import Block
 from bucketlog.leases.fences import entered_fences, inside, new_block
-from bucketlog.leases.holder import Tenure
+from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.releases import Release
 from bucketlog.local.folder import WORKSPACE_VARIABLE
 from bucketlog.protocol.documents import encode_value
 
@@ -64,6 +65,11 @@ class Ending(Struct):
         """Work that a callable left running is let go only once the log has taken the attempt's end."""
         if self.block:
             self.block.settle(was_held)
+
+    def note_release(self, lease: HeldLease | None) -> None:
+        """Names the lease that a commit is about to close, if that will let the work go."""
+        if self.block:
+            self.block.note_release(Release.of(lease) if lease else None)
 
     def note_thawed(self, now: float, until: float) -> None:
         self.run_clock = Winding(now - self.run_clock.time_at(now), max(now, until))
@@ -198,7 +204,10 @@ class Executor:
                     ending.result = await only_under_lease(result, tenure) if inspect.isawaitable(result) else result
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
-                ending.note_raised(error)
+                if ending.block:
+                    ending.note_raised(error)
+                else:
+                    unstarted = CannotStart(str(error))
             finally:
                 self.block_watch.note_end(job.id)  # another job may block the loop before this one's end is seen
 

@@ -9,6 +9,7 @@ An ancestor may have been started with the variable. Failing that, two kinds of 
 """
 
 import os
+import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cache
@@ -50,7 +51,16 @@ def _own_id(pid: int) -> str:
 
 
 def _id(pid: int, started: int) -> str:
-    return f"{pid << _START_BITS | started:x}"
+    """Sandboxes that start together have the same process ids and start times, and may share their folders."""
+    return f"{pid << _START_BITS | started ^ _pid_namespace(os.getpid()):x}"
+
+
+@cache
+def _pid_namespace(pid: int) -> int:
+    """A hash of this process's, which is that of every ancestor that it can see."""
+    with suppress(OSError):
+        return zlib.crc32(os.readlink(b"/proc/self/ns/pid"))
+    return 0
 
 
 def pid_of(id: str) -> int:
@@ -60,7 +70,8 @@ def pid_of(id: str) -> int:
 def owner_of(id: str) -> int | None:
     """Its user, while it lives."""
     with suppress(OSError):
-        return os.stat(f"/proc/{pid_of(id)}").st_uid
+        if (process := _process(pid_of(id))) and _id(process.pid, process.started) == id:
+            return os.stat(f"/proc/{process.pid}").st_uid
     return None
 
 

@@ -14,7 +14,7 @@ from bucketlog.job_clock import JobClock, current_clock
 from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
-from bucketlog.leases.holder_files import Hold, LatestLoss, Line, Listed, Unlisted
+from bucketlog.leases.holder_files import FOLDERS, Hold, LatestLoss, Line, Listed, Unlisted
 from bucketlog.leases.holders_above import announce, publish
 from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
@@ -45,7 +45,7 @@ class Block:
         self.pid = os.getpid()
         self.is_open = True
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
-        self.release: Release | None = None  # set as its code ends, if the log can show how that goes
+        self.release: Release | None = None  # once the log can show how it ends
         self.loss = 0  # its number, if it has ended as one
         self._number, self._runner = next(_numbers), origin.get().runner
         self._ending = self._ending_if_held = BlockEnding.NONE
@@ -71,7 +71,10 @@ class Block:
                 self._list()
             except OSError as error:
                 self._is_settled = self._is_forgotten = True  # nothing has run under it
-                raise DiskError(f"Cannot list the lease for the programs that this one starts: {error}.") from error
+                raise DiskError(
+                    f"Cannot list the lease for the programs that this one starts: {error}. "
+                    f"Let this process write in {' or '.join(FOLDERS)}."
+                ) from error
         if isinstance(self.fence, _Suspendable):
             self.fence.on_change = self._note_change
 
@@ -89,6 +92,10 @@ class Block:
                 if self._note:
                     self._note.await_ending()
             self._note_change()
+
+    def note_release(self, release: Release | None) -> None:
+        self.release = release
+        self._note_change()
 
     def settle(self, was_held: bool) -> None:
         """Once the release is over. Only the log can show that it `was_held`, and only the first call counts."""

@@ -7,7 +7,7 @@ refused once one is lost. Labels only narrow that, so work that has missed its l
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import NamedTuple
 
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, Lapse, borrowing_writes, lapse_of
@@ -80,15 +80,23 @@ class _Borrowed(BorrowedFence):
             return False
         if await self._fence.goes_on_after(generation):
             return True
-        wait, is_released = ReleaseWait(self._checkout), False
+        wait, is_released = ReleaseWait(self._checkout, self.key, generation), False
         self.is_waiting = True
         try:
             while self.block.is_releasing and not (is_released or wait.is_over):
+                if wait.is_still_granted and self._passes():
+                    break
                 is_released = await wait.finds(self._release)
         finally:
             self.is_waiting = False
         self._drop_if_let_go(is_released)
         return self._fence is None
+
+    def _passes(self) -> bool:
+        with suppress(LeaseLost):
+            self.check()
+            return True
+        return False
 
     def _drop_if_let_go(self, is_released: bool = False) -> None:
         if is_released or not self.block.binds(self._is_certain):

@@ -128,14 +128,16 @@ class HolderFile:
         return False
 
     def _write_anew(self) -> None:
-        *others, last = [self._said.path] if self._said.path else _paths(self._holder)
+        """It moves only to a later folder, since readers look in that order."""
+        paths = _paths(self._holder)
+        *others, last = paths[paths.index(self._said.path) :] if self._said.path else paths
         for path in others:
             with suppress(OSError):
                 return self._write_at(path)
         self._write_at(last)
 
     def _write_at(self, path: str) -> None:
-        if not self._said.path:
+        if path != self._said.path:
             _remove_old(Path(path).parent)
         draft, content = f"{path}.{os.urandom(8).hex()}", _encode(self._said.lines())
         file = Descriptor(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
@@ -148,6 +150,9 @@ class HolderFile:
         except BaseException:
             remove_note(Path(draft))
             raise
+        if self._said.path not in ("", path):
+            os.ftruncate(self._files[-1].number, 0)  # a process that has changed its user cannot remove it
+            remove_note(Path(self._said.path))
         self._files, self._said, self._appended = [*self._files[-1:], file], self._said._replace(path=path), 0
 
     def _remove_if_empty(self) -> None:
@@ -162,8 +167,12 @@ def read_listing(holder: str) -> Listing | None:
             continue
         try:
             status = os.stat(path)
-            if status.st_uid == os.geteuid() or status.st_uid == owner_of(holder):  # anyone may write in the folder
-                return _read(path, (status.st_ino, status.st_size, status.st_mtime_ns))
+            # Anyone may write in the folder, but only a living holder can show a file to be someone else's.
+            counts = status.st_size and (
+                status.st_uid in (0, os.geteuid()) or owner_of(holder) in (None, status.st_uid)
+            )
+            if counts and (listing := _read(path, (status.st_ino, status.st_size, status.st_mtime_ns))):
+                return listing
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:
@@ -172,11 +181,12 @@ def read_listing(holder: str) -> Listing | None:
 
 
 @lru_cache(maxsize=8)
-def _read(path: str, version: object) -> Listing:
+def _read(path: str, version: object) -> Listing | None:
+    """None if it is empty, as it is once it has moved."""
     listing, content = Listing(path, [], {}, {}), Path(path).read_bytes()
     for line in msgspec.json.Decoder(Line).decode_lines(content[: content.rfind(b"\n") + 1]):
         listing.apply(line)
-    return listing
+    return listing if content else None
 
 
 def _encode(lines: list[Line]) -> bytes:
@@ -193,7 +203,7 @@ def _remove_old(folder: Path) -> None:
     def worth(path: Path) -> tuple[bool, float]:
         with suppress(OSError, ValueError):
             listing = _read(str(path), object())
-            return bool(listing.leases or listing.losses), path.stat().st_mtime
+            return bool(listing and (listing.leases or listing.losses)), path.stat().st_mtime
         return False, 0.0
 
     if len(names := [name for name in os.listdir(folder) if name.startswith(_PREFIX)]) > _MOST_FILES:

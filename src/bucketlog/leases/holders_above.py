@@ -158,7 +158,7 @@ class HoldersFence:
         if self._lease is None or self._lease.hold is Hold.LOST:
             return False
         block, store_id, has_waited = self._lease.block, self._lease.store_id, self._lease.hold is Hold.SUSPENDED
-        wait = ReleaseWait(self._checkout)
+        wait = ReleaseWait(self._checkout, self.key, generation)
         while True:
             has_died = is_abandoned(Path(self._path))  # asked first, so that its last words are read
             listing = read_listing(self._holder)
@@ -175,10 +175,11 @@ class HoldersFence:
                 return is_closed
             if has_died or lease.hold is Hold.LOST or wait.is_over:
                 return False
-            has_waited = True
             if lease.hold is Hold.SUSPENDED:
                 await asyncio.sleep(_SUSPENDED_LOOK_S)
-                wait = ReleaseWait(self._checkout)
+                has_waited, wait = True, ReleaseWait(self._checkout, self.key, generation)
+            elif wait.is_still_granted:
+                return has_waited
             elif await wait.finds(lease.release):
                 self._lease = None
                 return True

@@ -4,56 +4,77 @@ An async release needs its event loop, which may be blocked on that very write. 
 """
 
 import asyncio
+import math
 from contextlib import suppress
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, LocalView
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.leases.grants import read_grant
 from bucketlog.leases.notes import Stamp
+from bucketlog.protocol.records import version_of
+
+if TYPE_CHECKING:
+    from bucketlog.leases.holder import HeldLease
 
 _LOOK_S: Final = 0.01  # a write may wait on any loop, or in another process
-_OVERDUE_S: Final = 1.0
+_ASK_EVERY_S: Final = 1.0
 _LONGEST_WAIT_S: Final = 120.0
 
 
 class Release(Struct, frozen=True):
-    """A `db.lease` as it was when its block ended."""
+    """A lease, while any commit by which its holder closes it would let its block's work go."""
 
     name: str
     token: str
     lineage: str
     stamp: Stamp
 
+    @classmethod
+    def of(cls, lease: "HeldLease") -> "Release":
+        return cls(lease.name, lease.grant.token, lease.lineage.hex(), lease.stamp())
+
     def is_in_time(self, env: Environment) -> bool:
         return self.stamp.boot_id == env.boot_id() and self.stamp.has_time(env.now(), env.wall_time())
 
 
 class ReleaseWait:
-    def __init__(self, checkout: Checkout) -> None:
-        self._checkout = checkout
-        self._began_at = self._asked_at = checkout.env.now()
+    """Of a write that was refused. `key` and `generation` are its fence for the lease that is being released."""
+
+    def __init__(self, checkout: Checkout, key: bytes, generation: int) -> None:
+        self._checkout, self._key, self._generation = checkout, key, generation
+        self._began_at, self._asked_at = checkout.env.now(), -math.inf
+        self._found: Release | None = None
         self._is_broken = False  # so the release will fail
+        self.is_still_granted = False  # so the log refused the write for some other lease
 
     @property
     def is_over(self) -> bool:
         return self._is_broken or self._checkout.env.now() > self._began_at + _LONGEST_WAIT_S
 
     async def finds(self, release: Release | None) -> bool:
-        """Pauses, and says whether the log shows it done. If not, look again at what the holder says."""
+        """Whether the log has shown it done. If not, it pauses: call again with what the holder then says.
+
+        A runner takes back its word before it closes a cancelled job's grant, so only its word after that look counts.
+        """
+        if release and release == self._found:
+            return True
         await asyncio.sleep(_LOOK_S)
-        if release and (now := self._checkout.env.now()) > self._asked_at + _OVERDUE_S:
+        if (now := self._checkout.env.now()) > self._asked_at + _ASK_EVERY_S:
             self._asked_at = now
             with suppress(Error):
-                return await self._is_in_log(release)
+                await self._checkout.read(lambda view: self._look(view, release), 0)
         return False
 
-    async def _is_in_log(self, release: Release) -> bool:
+    def _look(self, view: LocalView, release: Release | None) -> None:
         """In one lineage, nobody but the holder removes a grant before its deadline: a break only marks it."""
-        grant, at = await self._checkout.read(lambda view: (read_grant(view, release.name), view.position), 0)
-        is_gone = grant is None or grant.token != release.token
-        self._is_broken = grant is not None and not is_gone and grant.broken_by is not None
-        return is_gone and at.lineage.hex() == release.lineage and release.is_in_time(self._checkout.env)
+        self.is_still_granted = version_of(view, self._key) == self._generation
+        if release is None:
+            return
+        if (grant := read_grant(view, release.name)) and grant.token == release.token:
+            self._is_broken = grant.broken_by is not None
+        elif view.position.lineage.hex() == release.lineage and release.is_in_time(self._checkout.env):
+            self._found = release
