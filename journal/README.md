@@ -347,6 +347,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-10](bug-fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | fixed |
 | [fences-11](bug-fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
 | [fences-12](bug-fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
+| [fences-13](bug-fences-13-write-that-blocks-a-jobs-end.md) | a write that blocks a runner's loop as a job ends waits two minutes | fixed |
+| [fences-14](bug-fences-14-sandboxes-share-a-name.md) | sandboxes that start together share one holder's file | fixed |
+| [fences-15](bug-fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | fixed |
+| [fences-16](bug-fences-16-holders-file-cannot-be-written.md) | a full `/dev/shm` ends a process's leases, and fails its jobs | fixed |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |

@@ -10,7 +10,12 @@ Cause: Two. The write had borrowed a job's fence, and only the blocked loop coul
 that one release had refused waited for every other release too, though the log still had their grants.
 
 Fix: A runner names its lease before a commit that would let the work go, and takes that back if the commit fails. So the
-write can ask the log, as it does for `db.lease`. It asks at once, and waits for no lease that is still granted.
+write can ask the log, as it does for `db.lease`. It waits for no lease that is still granted.
+
+Tried: Believing the log at once, which would spare such a write its second of waiting. A test that closes the grant
+behind its holder's back then saved the write, so the holder keeps that second in which to report a loss.
+
+Cost: The task above takes 48 s, since it waits about a second for each job.
 
 Limit: A loop that stays blocked until the lease's deadline leaves the log unable to tell. A later write then waits two minutes, and is refused.
 

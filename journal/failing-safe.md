@@ -61,8 +61,8 @@ and systems other than Linux, which have only the variable. A dead holder's file
   process, with no `LeaseLost` to say why. The async release is now shielded.
 - **A write may now meet a release that its own caller blocks,** as when a task calls `subprocess.run` while another
   leaves a block. After a second the write asks the log: before the deadline, in one lineage, only the holder removes a
-  grant. A job's end cannot be judged so, since a runner also closes the grant of a cancelled job. A write that blocks an
-  async runner's loop during a job's last commit waits two minutes, and is refused.
+  grant. A runner also closes the grant of a cancelled job, so a job's end needed
+  [more](bug-fences-13-write-that-blocks-a-jobs-end.md).
 - **A label can be wrong, where a missing one is safe.** A `submit` that was looked up before the first lease started its
   worker with the label of whichever block came first, and another block's work then passed its lost lease. `Process.start`
   now knows a pool's worker by its target.

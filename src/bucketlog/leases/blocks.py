@@ -46,6 +46,7 @@ class Block:
         self.is_open = True
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
         self.release: Release | None = None  # once the log can show how it ends
+        self.release_in_log: Release | None = None  # as one write has found, which spares the next its wait
         self.loss = 0  # its number, if it has ended as one
         self._number, self._runner = next(_numbers), origin.get().runner
         self._ending = self._ending_if_held = BlockEnding.NONE

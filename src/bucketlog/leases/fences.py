@@ -61,6 +61,10 @@ class _Borrowed(BorrowedFence):
         """One that is under way, and lets this write go however the block's code ended."""
         return self.block.release if self.block.is_releasing and not self._is_certain else None
 
+    @property
+    def _is_released(self) -> bool:
+        return (release := self._release) is not None and release is self.block.release_in_log
+
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
         if not self._is_checked:
@@ -80,16 +84,17 @@ class _Borrowed(BorrowedFence):
             return False
         if await self._fence.goes_on_after(generation):
             return True
-        wait, is_released = ReleaseWait(self._checkout, self.key, generation), False
+        wait = ReleaseWait(self._checkout, self.key, generation)
         self.is_waiting = True
         try:
-            while self.block.is_releasing and not (is_released or wait.is_over):
+            while self.block.is_releasing and not (self._is_released or wait.is_over):
                 if wait.is_still_granted and self._passes():
                     break
-                is_released = await wait.finds(self._release)
+                if await wait.finds(release := self._release):
+                    self.block.release_in_log = release
         finally:
             self.is_waiting = False
-        self._drop_if_let_go(is_released)
+        self._drop_if_let_go()
         return self._fence is None
 
     def _passes(self) -> bool:
@@ -98,8 +103,8 @@ class _Borrowed(BorrowedFence):
             return True
         return False
 
-    def _drop_if_let_go(self, is_released: bool = False) -> None:
-        if is_released or not self.block.binds(self._is_certain):
+    def _drop_if_let_go(self) -> None:
+        if self._is_released or not self.block.binds(self._is_certain):
             self._fence, self.key = None, lease_key("")
 
 

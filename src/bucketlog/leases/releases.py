@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 _LOOK_S: Final = 0.01  # a write may wait on any loop, or in another process
 _ASK_EVERY_S: Final = 1.0
+_OVERDUE_S: Final = 1.0  # the holder's own word is surer than the log, since it rests on no clock
 _LONGEST_WAIT_S: Final = 120.0
 
 
@@ -60,7 +61,7 @@ class ReleaseWait:
 
         A runner takes back its word before it closes a cancelled job's grant, so only its word after that look counts.
         """
-        if release and release == self._found:
+        if release and release == self._found and self._checkout.env.now() > self._began_at + _OVERDUE_S:
             return True
         await asyncio.sleep(_LOOK_S)
         if (now := self._checkout.env.now()) > self._asked_at + _ASK_EVERY_S:
