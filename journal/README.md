@@ -635,3 +635,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [purge-02](bug-purge-02-imports-manifest-passes-for-erased.md) | a recovery deletes the history since an erasure that had finished | fixed |
 | [alias-01](bug-alias-01-forced-recovery-replaces-the-store.md) | a forced recovery takes the healthy store for its own clone | fixed |
 | [leap-01](bug-leap-01-recovery-forgets-earlier-ones.md) | a recovery that leaps to a rewind forgets the recoveries before it | fixed |
+| [alias-02](bug-alias-02-removed-endpoint-reruns-a-job.md) | removing an endpoint starts a running job again | fixed |
+| [alias-03](bug-alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |

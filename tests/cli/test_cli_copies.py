@@ -115,3 +115,11 @@ def test_a_second_name_for_the_server_takes_a_new_checkouts_writes_once_it_is_ad
     assert cli("endpoints", "--add", name).out.split() == [store.endpoint, name]
     other("put", "k", "1", env=there)
     assert other.json("endpoints", "--remove", store.endpoint, env=there) == {"endpoint": name}
+
+
+def test_doctor_knows_a_name_that_the_checkout_has_shown_to_be_an_alias(cli, store):
+    name = store.endpoint.replace("127.0.0.1", "localhost")
+    there = {"AWS_ENDPOINT_URL": name, "AWS_ENDPOINT_URL_S3": name}
+    cli("put", "k", "1", env=there)
+    [finding] = [each for each in cli.json("doctor", env=there)["findings"] if each["check"] == "home"]
+    assert finding["severity"] == "ok"

@@ -3,11 +3,13 @@
 import asyncio
 
 import pytest
+from lease_stage import TTL, checkout_of
 from msgspec import Struct
 from places import BACKUP, FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
 from upkeep_helpers import head_of
 
 from bucketlog import Conflict, InvalidInput, JoinRefused, NotLive, Unavailable
+from bucketlog.leases.acquire import claim
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.places import Home
 from bucketlog_lab.simulation import virtual
@@ -246,3 +248,18 @@ async def test_an_older_writer_keeps_the_list():
 )
 def test_amazons_own_endpoints_are_one_place(host, is_amazon_s3):
     assert Home(HOME, "", 0).lists(f"https://{host}") == Home(HOME, f"https://{host}", 0).lists("") == is_amazon_s3
+
+
+@virtual
+async def test_a_name_is_removed_while_a_job_runs_only_by_force():
+    with World() as world:
+        db = (await world.start("a")).db
+        alias(world)
+        await db.endpoints(add=[FAR])
+        runner = await start_at(world, "runner", HOME, FAR)
+        await runner.run(claim(checkout_of(runner), "job/1", TTL))
+        with pytest.raises(Conflict, match=r"Jobs are running.*--force"):
+            await db.endpoints(remove=[FAR])
+        await runner.run(runner.db.put("result", 1))
+        assert await db.endpoints(add=["AWS"], force=True) == [OWN, FAR, "AWS"]
+        assert await db.endpoints(remove=[FAR], force=True) == [OWN, "AWS"]

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.settings import parse_endpoint
 from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, is_alias, is_at, require_format
 from bucketlog.errors import Conflict, InvalidInput, NotLive, Unavailable
+from bucketlog.leases.grants import JOB_LEASES, open_grants
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.judge import Judge, RecentRounds
@@ -22,7 +23,7 @@ from bucketlog.resets import noted_home
 async def change_endpoints(
     checkout: Checkout, add: Sequence[str], remove: Sequence[str], force: bool, fences: Sequence[Fence]
 ) -> list[str]:
-    """Gives the list afterwards. With `force`, the caller answers for an endpoint that cannot be tested."""
+    """Gives the list afterwards. With `force`, the caller answers for what cannot be tested."""
     added, removed, head = _parsed(add), _parsed(remove), await checkout.head()
     require_format(checkout.bucket, head)
     home = cast(Home, head.index.home)  # only format 1 may lack it
@@ -36,7 +37,7 @@ async def change_endpoints(
             if (wanted := await _changed(checkout, home, added, removed, force)) != home:
                 message = f"Set the endpoints to {wanted.shown_endpoints}{', by force' * force}"
                 request = Request(noted_home.noting(wanted), message=message)
-                await checkout.commit(request, fences, large=_Relisting(head.position, home, wanted))
+                await checkout.commit(request, fences, large=_Relisting(head.position, home, wanted, force))
         checkout.residence.notice(home := wanted)
     return list(map(show_endpoint, home.endpoints))
 
@@ -90,9 +91,10 @@ async def _require_alias(checkout: Checkout, name: str, force: bool) -> None:
 class _Relisting(LargeWrite):
     """No edit that is posted could do this, since a combiner of an older release would not know it."""
 
-    def __init__(self, at: Position, before: Home, after: Home) -> None:
+    def __init__(self, at: Position, before: Home, after: Home, force: bool) -> None:
         super().__init__(at)
         self._before, self._after = before, after
+        self._may_strand_jobs = not (force or all(map(after.lists, before.endpoints)))
 
     async def carry(self, changes: Changes) -> None:
         pass
@@ -100,5 +102,10 @@ class _Relisting(LargeWrite):
     def draft(self, proposal: Proposal, view: LocalView, recent: RecentRounds, index: Index) -> tuple[Draft, Index]:
         if index.home != self._before:
             raise Conflict("The store has just moved or changed its endpoints, so nothing was changed. Try again.")
+        if self._may_strand_jobs and open_grants(view, JOB_LEASES):
+            raise Conflict(
+                "Jobs are running, and any whose runner uses that endpoint would start again, so nothing was changed. "
+                "Drain those runners. If none uses it, add --force."
+            )
         draft, index = Judge(view, view.position).build([proposal], recent, index, {})
         return draft, replace(index, home=self._after) if draft.commit > view.position.commit else index

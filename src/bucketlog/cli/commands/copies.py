@@ -51,7 +51,7 @@ async def move(session: Session) -> None:
 @takes(
     Option("--add URL", "another name for the store's server, or AWS", action="append"),
     Option("--remove URL", "a name that no longer leads there", action="append"),
-    Option("--force", "add one that cannot be tested, such as this checkout's own after the server was renamed"),
+    Option("--force", "add one that cannot be tested, as after the server was renamed, or remove one while jobs run"),
     example="bucketlog endpoints --add https://minio.internal:9000",
 )
 async def endpoints(session: Session) -> None:

@@ -29,12 +29,13 @@ _SHARED_FILE_SYSTEMS = (
 @takes(Option("[URL]", "s3://bucket/prefix; this checkout's store unless given"))
 async def doctor(session: Session) -> int:
     url = session.args.url or _own_url(session.args.directory)
+    folder = None if session.args.url else find_folder(session.args.directory)
     findings = await diagnose(url, Environment(), session.timeout_s)
     if not _has_errors(findings):
-        findings += await _examine_place(url, session.timeout_s)
+        findings += await _examine_place(url, folder, session.timeout_s)
     if not session.args.url and not _has_errors(findings):
         findings += await _examine_checkout(session)
-    findings += _examine_disk(Path(session.args.directory) if session.args.url else find_folder(session.args.directory))
+    findings += _examine_disk(folder or Path(session.args.directory))
     lines = []
     for finding in findings:
         lines.append(f"{finding.severity:<8} {finding.check:<12} {finding.summary}")
@@ -56,12 +57,12 @@ def _own_url(directory: str) -> str:
     return membership.url
 
 
-async def _examine_place(url: str, timeout_s: float) -> list[Diagnosis]:
+async def _examine_place(url: str, folder: Path | None, timeout_s: float) -> list[Diagnosis]:
     env = Environment()
     async with aclosing(BucketClient(S3Bucket(url, env), env, timeout_s)) as client:
         try:
             found = await examine(client)
-            original = original_of(client.bucket, found.home, None)
+            original = original_of(client.bucket, found.home, folder)
         except Error as error:
             return [not_checked("home", "whether this is a copy", error.problem, "Try again.")]
     if found.forward:
