@@ -1,11 +1,13 @@
 """An async job blocks its loop through an outage, though only that loop can regain the leases that the outage costs."""
 
 import os
+import signal
 import sys
 import time
 
 import pytest
 from shell import PATIENCE_S, until
+from test_cli_renewer import await_renewals, renewer_of
 from test_cli_runners import define, outcomes, script
 
 from bucketlog_lab.store import Fault
@@ -20,6 +22,9 @@ import bucketlog
 how, (timeout_s, retries, ttl_s) = sys.argv[1], map(int, sys.argv[2:])
 if how == "call with no renewer":
     sys.executable = "a program that embeds Python"
+if how == "call with a renewer that is cut off":
+    from bucketlog.supervisor.renewer.shared_file import Place
+    Place.of = lambda id, bucket, of=Place.of: of(id, bucket.at(bucket.url + "-elsewhere"))
 
 def write(db):
     if how == "command":
@@ -64,6 +69,23 @@ async def main():
 
 asyncio.run(main())
 """
+BLOCKING_LATER = """
+import asyncio, os, sys, time
+import bucketlog
+
+async def task(job):
+    open(job.id, "w").close()
+    while not os.path.exists("block"):
+        await asyncio.sleep(0.05)
+    while not os.path.exists("end"):
+        time.sleep(0.05)
+
+async def main():
+    async with bucketlog.aio.open() as db:
+        await db.work({"task": task}, ttl=float(sys.argv[1]), concurrency=4)
+
+asyncio.run(main())
+"""
 
 
 def start_blocked(cli, teammate, store, how, timeout_s=0, retries=0):
@@ -99,7 +121,17 @@ def test_of_several_jobs_the_one_that_blocks_the_loop_is_timed_out_after_an_outa
     assert outcomes(teammate.jobs.wait("blocker", 60)) == ["timeout"]
 
 
-@pytest.mark.parametrize("how", ["call", "call under a lease", "call under a blocking lease", "pool", "command"])
+@pytest.mark.parametrize(
+    "how",
+    [
+        "call",
+        "call under a lease",
+        "call under a blocking lease",
+        "call with a renewer that is cut off",
+        "pool",
+        "command",
+    ],
+)
 def test_an_async_jobs_blocking_writes_go_on_after_an_outage(cli, teammate, store, how):
     start_blocked(cli, teammate, store, how, timeout_s=600, retries=1)
     outlast_the_leases(cli, store)
@@ -110,7 +142,39 @@ def test_an_async_jobs_blocking_writes_go_on_after_an_outage(cli, teammate, stor
     assert teammate.leases() == []
 
 
-@pytest.mark.parametrize("how", ["call", "command"])
+def test_they_go_on_though_the_renewer_was_stopped_after_the_lapse(cli, teammate, store):
+    start_blocked(cli, teammate, store, "call")
+    store.set_faults([Fault("outage")])
+    (cli.folder / "write").touch()
+    time.sleep(TTL_S + 1)
+    os.kill(renewer := renewer_of(cli), signal.SIGSTOP)
+    try:
+        before = writes(cli)
+        store.clear_faults()
+        until(lambda: writes(cli) >= before + 3)
+    finally:
+        os.kill(renewer, signal.SIGCONT)
+
+
+def test_the_first_job_to_go_on_after_an_outage_may_block_the_loop_at_no_cost_to_the_others(cli, teammate, store, url):
+    ids = "abcd"
+    teammate.commit(submit=[{"name": "task", "id": id} for id in ids])
+    runner = cli.start(command=[sys.executable, "-c", BLOCKING_LATER, str(2 * TTL_S)])
+    until(lambda: all((cli.folder / id).exists() for id in ids))
+    define(cli, task=script("true"))
+    cli.start("work")
+    store.set_faults([Fault("outage")])
+    for _ in ids:
+        assert any(b"is suspended" in line for line in runner.stderr)
+    time.sleep(1)  # for the tick that drops the leases
+    (cli.folder / "block").touch()
+    store.clear_faults()
+    await_renewals(store, url, 12)  # long enough for a takeover
+    (cli.folder / "end").touch()
+    assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in ids] == [["done"]] * len(ids)
+
+
+@pytest.mark.parametrize("how", ["call", "command", "call with a renewer that is cut off"])
 @pytest.mark.parametrize("ending", ["takeover", "cancel"])
 def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teammate, store, how, ending):
     start_blocked(cli, teammate, store, how)
@@ -123,7 +187,7 @@ def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teamm
         teammate.jobs.cancel("blocker")
         time.sleep(TTL_S + 1)
     (cli.folder / "write").touch()
-    store.clear_faults()
+    store.set_faults([Fault("match_missing")])  # as MinIO does, so a renewal makes a deleted heartbeat anew
     until((cli.folder / "refused").exists)
     assert not teammate.get("n").exists
 

@@ -125,6 +125,28 @@ def test_an_outage_of_over_the_ttl_costs_no_job_that_keeps_the_gil_but_still_end
     assert grants(teammate) == {"leases/job/one": 2}  # lost is final, so its result needed another
 
 
+def test_an_outage_costs_no_job_that_begins_to_keep_the_gil_once_its_lease_has_lapsed(cli, teammate, store, url):
+    runner = start(cli, teammate, after="go")
+    watch(cli)
+    await_renewals(store, url, 2)
+    store.set_faults([Fault("outage")])
+    assert any(b"is suspended" in line for line in runner.stderr)
+    time.sleep(1)  # for the tick that drops the lease
+    (cli.folder / "go").touch()
+    until((cli.folder / "one").exists)
+    store.clear_faults()
+    await_renewals(store, url)
+    finish(cli, teammate, may_lapse=True)
+
+
+def test_a_runner_that_can_renew_but_not_read_the_log_loses_its_job(cli, teammate, store, url):
+    start(cli, teammate, before=["env", "AWS_ACCESS_KEY_ID=runner"])
+    await_renewals(store, url, 2)
+    store.set_faults([Fault("internal", method="GET", prefix=f"{url}/head", client="runner")])
+    watch(cli)
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
+
+
 def test_a_runner_whose_group_is_paused_loses_its_job(cli, teammate):
     os.killpg(start(cli, teammate).pid, signal.SIGSTOP)
     watch(cli)

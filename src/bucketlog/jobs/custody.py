@@ -8,8 +8,8 @@ lands.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Final, TypeVar
 
 from msgspec import Struct
@@ -129,7 +129,8 @@ class Custody:
 
         Once its tenure has ended, so that its code can save nothing, it may keep a job `even_if_cancelled`.
         """
-        return await self._persist(lambda: self._try_to_regain(even_if_cancelled), also=Conflict)
+        with self._letting_go_if_disk_fails():
+            return await self._persist(lambda: self._try_to_regain(even_if_cancelled), also=Conflict)
 
     async def close(
         self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]], has_result: bool = False
@@ -162,14 +163,19 @@ class Custody:
                 raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
             return stored
 
+        with self._letting_go_if_disk_fails():
+            return await self._persist(try_to_close)
+
+    @contextmanager
+    def _letting_go_if_disk_fails(self) -> Iterator[None]:
         watching = asyncio.create_task(self._let_go_if_disk_fails())
         try:
-            return await self._persist(try_to_close)
+            yield
         finally:
             watching.cancel()
 
     async def _let_go_if_disk_fails(self) -> None:
-        """Renewals need no disk, and would keep a job that this runner cannot end. It may yet get the job back."""
+        """Renewals need no disk, and would keep a job that this runner cannot resume or end. It may yet get it back."""
         failing_s = 0.0
         while True:
             await asyncio.sleep(_DISK_LOOK_S)

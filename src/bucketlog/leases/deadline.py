@@ -114,6 +114,10 @@ class LeaseDeadline:
         return self.seen_open_at == _PENDING
 
     @property
+    def has_recent_head(self) -> bool:
+        return self._env.age_s(self.seen_open_at) < self.timing.head_trust_s
+
+    @property
     def has_ended(self) -> bool:
         if self.ended_by is None and self.left_s <= 0:
             self.refresh()
@@ -181,3 +185,17 @@ class LeaseDeadline:
         for listener in self.listeners.copy():
             listener()
         call_on(self._loop, self.changed.notify)
+
+
+class OutlastingDeadline(LeaseDeadline):
+    """Time does not end it, so the heartbeat goes on after an outage, and keeps watchers off until the holder can act.
+
+    Those renewals move no deadline of the holder's: once this `has_lapsed`, only its writes may use them.
+    """
+
+    has_lapsed = False
+
+    @property
+    def has_ended(self) -> bool:
+        self.has_lapsed = self.has_lapsed or self.left_s <= 0
+        return self.ended_by is not None

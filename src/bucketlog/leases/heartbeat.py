@@ -188,7 +188,7 @@ class Renewal:
     def __init__(
         self, side: SideLoop, terms: Terms, deadline: LeaseDeadline, may_write: Callable[[], bool] | None = None
     ) -> None:
-        """`may_write` is for a process that renews for the holder, and is asked just before each write."""
+        """`may_write` is for one who renews in the holder's stead, and is asked just before each write."""
         self._env = side.env
         self._store_id = side.store_id
         self._may_write = may_write or (lambda: True)
@@ -246,7 +246,7 @@ class Renewal:
                 self._tries = [*(task for task in self._tries if not task.done()), asyncio.create_task(self._try())]
                 is_answered = await self._is_answered(self._tries[-1])
             if is_answered and deadline.renewed_at == renewed_at:
-                # Only a renewer goes on for longer than a TTL, and it may do so for hours.
+                # Only a lapsed lease's tries go on for longer than a TTL, and they may do so for hours.
                 ttls = min(_MOST_SLOWING, self._env.age_s(renewed_at) / timing.ttl_s)
                 await retry.pause(longest_s=timing.longest_retry_s * max(1, ttls))
 
@@ -265,7 +265,8 @@ class Renewal:
         timeout_s = min(10.0, self._timing.ttl_s / 2)
         if self._unproven and self._unproven[0] is self._side.bucket:  # more renewals would only hold up a move
             return await self._prove(*self._unproven, timeout_s)
-        if not self._may_write():
+        # A holder that cannot read the log cannot replace a lapsed lease either, and must not keep others off.
+        if not (self._deadline.has_recent_head and self._may_write()):
             return
         counter = self._last_counter = (self._last_counter or self._first_counter) + 1
         self._unconfirmed[counter] = self._env.moment()

@@ -11,12 +11,14 @@ from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop
+from bucketlog.environment import Moment
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import Winding
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost, read_grant
 from bucketlog.leases.heartbeat import Heartbeat, Renewal
+from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision, Verdict
@@ -27,6 +29,7 @@ _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
 _WINDING_S = 1.0
+_BLOCKED_S = 2 * _WINDING_S
 _COPY_LOOK_S = 0.5
 _TOUCH_SLACK_S = 2.0  # past the time at which a poll or a renewal is due
 _RETRY_S = 4.0  # for a call that was pausing between tries when an outage ended
@@ -56,8 +59,10 @@ class Delegate(Protocol):
     def refresh(self) -> None:
         """Move or end the deadline by what it has learnt."""
 
-    def after_lapse(self) -> LapsedHeartbeat | None:
-        """None unless it is going on with the heartbeat."""
+    @property
+    def is_withdrawn(self) -> bool: ...
+
+    def after_lapse(self) -> LapsedHeartbeat: ...
 
     def withdraw(self) -> None: ...
 
@@ -80,6 +85,8 @@ class HeldLease:
         self._renewal = Renewal(side, terms, self.deadline)
         self._is_renewing = False
         self._delegate: Delegate | None = None
+        self._lapsed: LapsedRenewal | None = None
+        self.is_awaited = False  # should it lapse, work waits for it to be replaced
         self.was_lost_at_end = False  # which only its release found out
 
     @property
@@ -107,19 +114,34 @@ class HeldLease:
         if self._delegate:
             self._delegate.post()
 
-    def withdraw(self) -> None:
-        """From its delegate, which goes on with the heartbeat of a lease that has only lapsed."""
-        if self._delegate:
+    def renew_after_lapse(self) -> LapsedRenewal | None:
+        """On the side loop, once it is lost. None unless it has only lapsed, and is still with a delegate."""
+        if (delegate := self._delegate) and not delegate.is_withdrawn:
+            is_needed, is_wanted = lambda: not delegate.is_renewing(), lambda: not delegate.is_withdrawn
+            self._lapsed = LapsedRenewal(self._side, self.grant, self.lineage, self.deadline, is_needed, is_wanted)
+        return self._lapsed
+
+    def withdraw_unless_awaited(self) -> None:
+        """End a lost lease's heartbeat. Until its successor is granted, any job may block the loop or keep the GIL."""
+        if self._delegate and self.is_lost and not self.is_awaited:
             self._delegate.withdraw()
 
     def after_lapse(self) -> LapsedHeartbeat | None:
-        """None unless it has lapsed, and its loop has yet to take it back from its delegate. Safe from any thread."""
-        return self._delegate.after_lapse() if self._delegate and self.is_lost else None
+        """None unless it has lapsed, and its heartbeat goes on. Safe from any thread."""
+        if not (self._delegate and self.is_lost) or self._delegate.is_withdrawn:
+            return None
+        theirs = self._delegate.after_lapse()
+        if self._lapsed is None:
+            return theirs
+        ours = self._lapsed.deadline
+        renewed_until = max(theirs.renewed_until, Moment(ours.at, ours.wall_at))
+        return LapsedHeartbeat(renewed_until, theirs.has_ended or ours.has_ended)
 
     @property
     def _has_heartbeat(self) -> bool:
         self.deadline.refresh()
-        return self._renewal.has_written or bool(self._delegate and self._delegate.has_written)
+        writers = self._renewal, self._delegate, self._lapsed and self._lapsed.renewal
+        return any(writer and writer.has_written for writer in writers)
 
     def stamp(self) -> Stamp:
         """Its deadline, for other processes. Safe from any thread."""
@@ -264,7 +286,7 @@ class Tenure:
     """
 
     def __init__(self, lease: HeldLease) -> None:
-        self.lease = lease
+        self.lease, lease.is_awaited = lease, True
         self.key = lease.key
         self._loop = asyncio.get_running_loop()
         self.changed = Signal()  # it was resumed or ended
@@ -281,17 +303,25 @@ class Tenure:
         stamp = self.lease.stamp()
         if self.has_ended:
             return replace(stamp, warn_at=0.0, deadline=0.0)
-        return replace(stamp, can_resume=True, lapsed=self.lease.after_lapse())
+        return replace(stamp, can_resume=True, lapsed=self._after_lapse())
 
     @property
     def lapse(self) -> Lapse | None:
         """Safe from any thread."""
-        lapsed = None if self.has_ended else self.lease.after_lapse()
+        lapsed = None if self.has_ended else self._after_lapse()
         return lapsed.state(self.lease.env) if lapsed else None
+
+    def _after_lapse(self) -> LapsedHeartbeat | None:
+        """While the loop is running, writes wait for the lease that it will take, however long that needs."""
+        lease = self.lease
+        if (lapsed := lease.after_lapse()) and lease.env.now() < self._wound_at + _BLOCKED_S:
+            return LapsedHeartbeat(lease.deadline.began_at, has_ended=False)
+        return lapsed
 
     def _wind(self) -> None:
         touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()
-        self.winding = self.winding.wound(self.lease.env.now(), *touch)
+        self._wound_at = self.lease.env.now()
+        self.winding = self.winding.wound(self._wound_at, *touch)
         self.on_change()
         if not self.has_ended:
             asyncio.get_running_loop().call_later(_WINDING_S, self._wind)
@@ -320,12 +350,14 @@ class Tenure:
         self.lease.check()
 
     def resume(self, lease: HeldLease) -> None:
-        self.lease = lease
+        former, self.lease, lease.is_awaited = self.lease, lease, not self.has_ended
+        _stop_awaiting(former)
         self.changed.notify()
         self.on_change()
 
     def end(self, reason: str) -> None:
         self._ended_by = self._ended_by or reason
+        _stop_awaiting(self.lease)
         self.changed.notify()
         self.on_change()
 
@@ -335,6 +367,11 @@ class Tenure:
                 return False
             await asyncio.sleep(_SUSPENDED_LOOK_S)
         return not self.has_ended and self.generation != generation
+
+
+def _stop_awaiting(lease: HeldLease) -> None:
+    lease.is_awaited = False
+    lease.withdraw_unless_awaited()
 
 
 async def commit_and_settle(

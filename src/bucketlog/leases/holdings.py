@@ -4,7 +4,6 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from typing import ClassVar, Final
 
 from bucketlog.bucket.client import Retry
@@ -14,6 +13,7 @@ from bucketlog.errors import Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE
 from bucketlog.leases.grants import BROKEN, Terms, read_grant
 from bucketlog.leases.holder import Delegate, HeldLease, LeaseState
+from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision
@@ -39,9 +39,9 @@ class Holdings:
         self._checkout = checkout
         self._env = checkout.env
         self._side = SideLoop(checkout.client, checkout.store_id)
-        # Only this loop can replace a lost lease, so a delegate keeps watchers off until this loop has run again.
-        withdraw = partial(call_on, asyncio.get_running_loop(), HeldLease.withdraw)
-        self._renewals = Renewals[HeldLease](self._side, withdraw)
+        self._loop = asyncio.get_running_loop()
+        self._renewals = Renewals[HeldLease](self._side, self._note_lost)
+        self._lapsed = Renewals[LapsedRenewal](self._side)
         self._is_wanted = asyncio.Event()
         checkout.in_background(self._follow_log()).add_done_callback(self._close)
 
@@ -60,8 +60,15 @@ class Holdings:
         lease.tell_delegate()
         self._is_wanted.set()
 
+    def _note_lost(self, lease: HeldLease) -> None:
+        """Only our loop can replace it, so its heartbeat goes on at least until that has run again."""
+        if renewal := lease.renew_after_lapse():
+            self._lapsed.add(renewal)
+            call_on(self._loop, lease.withdraw_unless_awaited)
+
     def _close(self, _: object) -> None:
         del _holdings[self._checkout]
+        self._lapsed.close("its checkout was closed")
         self._renewals.close("its checkout was closed")
 
     async def _follow_log(self) -> None:

@@ -13,7 +13,7 @@ from bucketlog.local.disk import replace_file
 
 
 class LapsedHeartbeat(Struct, frozen=True):
-    """What a renewer knows of one that it goes on with after its lease has lapsed."""
+    """What is known of one that is still being renewed after its lease has lapsed."""
 
     renewed_until: Moment
     has_ended: bool

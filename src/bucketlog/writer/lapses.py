@@ -1,6 +1,6 @@
 """Writes under a lapsed lease, while the one loop that can replace it is blocked, perhaps by the write itself.
 
-The runner's renewer goes on with the heartbeat until that loop runs. A renewal that it stores after a lapse does not
+The runner goes on with the heartbeat until that loop has done so. A renewal that it stores after a lapse does not
 prove the lease, since a takeover deletes the heartbeat and some servers then accept a new one. But a heartbeat is
 deleted only after its grant has closed, and the log refuses a write whose grant has. So a write that is sent within a
 TTL of such a renewal, and saved, was made under a live lease. Nothing but a write may rely on it.
@@ -23,7 +23,7 @@ _LOOKS_FOR_THE_LOOP: Final = 50  # counted, so that a pause of the whole process
 
 
 class Lapse(enum.IntEnum):
-    """What has become of the heartbeat of a lease that has lapsed, while its own loop has not yet heard of that."""
+    """What has become of the heartbeat of a lease that has lapsed, while its own loop has not yet replaced it."""
 
     UNRENEWED = enum.auto()
     RENEWED = enum.auto()  # within its TTL

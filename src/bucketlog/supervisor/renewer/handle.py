@@ -77,11 +77,6 @@ class Renewer:
         self._slots_used = 0
         self.reached: list[int] = []
 
-    @property
-    def is_up(self) -> bool:
-        """As of the last `look`. It may not have reached the bucket yet."""
-        return self._socket is not None
-
     def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
         with suppress(OSError):
             if lease.grant.may_be_regained and _is_real(checkout):
@@ -241,10 +236,11 @@ class Delegation:
             self.has_written |= report.has_written
             self._lease.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
 
-    def after_lapse(self) -> LapsedHeartbeat | None:
-        self._renewer.look()
-        if self._slot is None or not self._renewer.is_up:
-            return None
+    @property
+    def is_withdrawn(self) -> bool:
+        return self._slot is None
+
+    def after_lapse(self) -> LapsedHeartbeat:
         if (report := self._report()) is None:
             return LapsedHeartbeat(self._lease.deadline.began_at, has_ended=False)
         return LapsedHeartbeat(report.renewed_until, report.ended_by is not None)

@@ -10,7 +10,7 @@ from typing import Final
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Fetched
 from bucketlog.environment import Environment, Moment
-from bucketlog.leases.deadline import LeaseDeadline
+from bucketlog.leases.deadline import OutlastingDeadline
 from bucketlog.leases.heartbeat import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
 from bucketlog.leases.side_loop import SideLoop
@@ -53,26 +53,12 @@ class _Store:
         await self.side.close_former_buckets()
 
 
-class _OutlastingDeadline(LeaseDeadline):
-    """Time does not end it, so the heartbeat goes on after an outage, and keeps watchers off until the runner can act.
-
-    Those renewals move no deadline of the runner's: once this `has_lapsed`, only its writes may use them.
-    """
-
-    has_lapsed = False
-
-    @property
-    def has_ended(self) -> bool:
-        self.has_lapsed = self.has_lapsed or self.left_s <= 0
-        return self.ended_by is not None
-
-
 class _Lease:
     """A `Renewable`."""
 
     def __init__(self, order: Order, slot: int, store: _Store, file: SharedFile, runner: RunnerProcess) -> None:
         self.token, self._slot, self._side, self._file, self._runner = order.terms.token, slot, store.side, file, runner
-        self.deadline = _OutlastingDeadline(self.token, order.timing, store.side.env, order.began_at)
+        self.deadline = OutlastingDeadline(self.token, order.timing, store.side.env, order.began_at)
         self.generation, self.lineage = 0, b""
         self._report = Report(self.token, order.renewed_at, order.seen_open_at, has_written=False, ended_by=None)
         with suppress(OSError):
