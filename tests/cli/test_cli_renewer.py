@@ -239,6 +239,20 @@ def test_a_renewer_ends_with_its_runners_database(cli, teammate):
     assert runner.poll() is None
 
 
+def test_a_renewer_that_is_dismissed_at_once_loads_nothing(cli, teammate, tmp_path):
+    (programs := tmp_path / "bin").mkdir()
+    for name, text in {"sleep": f"touch waits; exec {shutil.which('sleep')} 600", "python": "touch loads"}.items():
+        (programs / name).write_text(f"#!/bin/sh\n{text}")
+        (programs / name).chmod(0o755)
+    path, once_open = f"PATH={programs}:{os.environ['PATH']}", f"max_jobs = 1; sys.executable = '{programs}/python'"
+    runner = start(cli, teammate, before=["env", path], once_open=once_open, frees=True)
+    until(lambda: {"waits", "loads"} & set(os.listdir(cli.folder)))
+    finish(cli, teammate)
+    assert runner.wait(PATIENCE_S) == 0
+    until(lambda: not renewers(cli))
+    assert not (cli.folder / "loads").exists()
+
+
 def test_a_call_that_keeps_the_gil_costs_no_lock_to_a_job_in_a_child_process(cli, teammate):
     os.mkfifo(cli.folder / "gate")
     (cli.folder / "tool.py").write_text(RUNNER.partition("with bucketlog.open() as db")[0])

@@ -28,8 +28,10 @@ from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.threads import start_daemon
 
 # It is orphaned, since a job may wait for all of its process's children. A service manager signals every process at
-# once, and the runner may want to drain.
-_DETACHING: Final = 'trap "" HUP INT TERM; "$@" &'
+# once, and the runner may want to drain. It waits a moment before it loads, whoever has the GIL by then, and so takes no
+# core from a job that is starting, and costs a brief lock next to nothing.
+_DETACHING: Final = 'trap "" HUP INT TERM; { sleep "$0"; exec "$@"; } &'
+_LONGEST_DELAY_S, _DELAY_TTLS = 0.5, 1 / 60
 _LOOK_S: Final = 0.1
 _FIRST_RESTART_S, _LONGEST_RESTART_S = 2.0, 300.0  # between starts, which grow rarer while none reaches the bucket
 
@@ -68,7 +70,7 @@ class Renewer:
         self._socket: socket.socket | None = None  # by whose end each learns of the other's
         self._group = 0
         self._started_at = self._looked_at = -math.inf
-        self._restart_s = _FIRST_RESTART_S
+        self._restart_s, self._delay_s = _FIRST_RESTART_S, _LONGEST_DELAY_S
         self._numbers, self._pulses = itertools.count(), itertools.count()
         self._checkouts: dict[Checkout, int] = {}
         self._places: dict[int, Place] = {}
@@ -80,6 +82,7 @@ class Renewer:
     def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
         with suppress(OSError):
             if lease.grant.may_be_regained and _is_real(checkout):
+                self._delay_s = min(self._delay_s, _DELAY_TTLS * lease.ttl_s)
                 return Delegation(self, self.place_of(checkout), lease)
         return None
 
@@ -182,7 +185,7 @@ class Renewer:
             python = command_for("bucketlog.supervisor.renewer.serving", *descriptors, runner.pid, runner.started_at)
             # Where the kernel shares the cores by session, one of its own also gives it a share of its own.
             shell = subprocess.Popen(
-                ["/bin/sh", "-c", _DETACHING, "sh", *python],
+                ["/bin/sh", "-c", _DETACHING, f"{self._delay_s:.2f}", *python],
                 stdin=null,
                 stdout=null,
                 stderr=null,
