@@ -637,3 +637,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [leap-01](bug-leap-01-recovery-forgets-earlier-ones.md) | a recovery that leaps to a rewind forgets the recoveries before it | fixed |
 | [alias-02](bug-alias-02-removed-endpoint-reruns-a-job.md) | removing an endpoint starts a running job again | fixed |
 | [alias-03](bug-alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |
+| [renewer-01](bug-renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
+| [renewer-02](bug-renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
