@@ -28,8 +28,8 @@ from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.threads import start_daemon
 
 # It is orphaned, since a job may wait for all of its process's children. A service manager signals every process at
-# once, and the runner may want to drain. It waits a moment before it loads, whoever has the GIL by then, and so takes no
-# core from a job that is starting, and costs a brief lock next to nothing.
+# once, and the runner may want to drain. It waits a moment before it loads, whoever has the GIL by then, and so takes
+# no core from a job that is starting, and costs a brief lock next to nothing.
 _DETACHING: Final = 'trap "" HUP INT TERM; { sleep "$0"; exec "$@"; } &'
 _LONGEST_DELAY_S, _DELAY_TTLS = 0.5, 1 / 60
 _LOOK_S: Final = 0.1
