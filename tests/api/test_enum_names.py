@@ -3,6 +3,7 @@
 from enum import Enum
 
 import pytest
+from schedule_world import ScheduleWorld
 
 from bucketlog import JobDefinition, LeaseHeld
 from bucketlog_lab.simulation import virtual
@@ -37,7 +38,7 @@ async def test_it_names_the_same_scheduled_job():
     async def run(job):
         ids.append(job.id)
 
-    with World() as world:
+    with ScheduleWorld() as world:
         node, ids, jobs = await world.start("a"), [], {Name.BILL: JobDefinition(function=run, schedule="* * * * *")}
         await node.db.apply(jobs)
         await node.run(node.db.work(jobs, max_jobs=1))

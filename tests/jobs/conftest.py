@@ -1,12 +1,11 @@
 import pytest
 from job_world import Starts
-
-from bucketlog_lab.simulation.world import World
+from schedule_world import ScheduleWorld
 
 
 @pytest.fixture
 def world():
-    with World() as world:
+    with ScheduleWorld() as world:
         yield world
 
 

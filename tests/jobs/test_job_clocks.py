@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from job_world import apply_and_start, start_runner, until
 from msgspec.structs import replace
+from schedule_world import ScheduleWorld
 
 from bucketlog import JobDefinition, Unavailable
 from bucketlog.bucket.timekeeping import PROOF_S
@@ -28,7 +29,7 @@ async def wrong_dates(world, error_s, seconds):
 @pytest.mark.parametrize(("is_new", "seconds"), [(False, 1.5), (False, 12), (False, 100), (True, 1.5), (True, 12)])
 @virtual
 async def test_wrong_dates_move_no_slot_or_delay_and_forget_no_id(starts, error_s, is_new, seconds):
-    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+    with ScheduleWorld(tuning=Tuning(job_prune_interval_s=5)) as world:
         definition = starts.definition(schedule="*/2 * * * *")
         runner = await apply_and_start(world, "a", definition)
         await runner.db.jobs.submit("job", "finished")
@@ -63,7 +64,7 @@ async def test_a_mark_that_a_long_spell_moved_ahead_is_moved_back(starts):
 @pytest.mark.parametrize("error_s", [MONTH_S, -MONTH_S])
 @virtual
 async def test_a_jump_of_the_machines_date_moves_nothing(starts, error_s):
-    with World(tuning=Tuning(job_prune_interval_s=5)) as world:
+    with ScheduleWorld(tuning=Tuning(job_prune_interval_s=5)) as world:
         runner = await apply_and_start(world, "a", starts.definition(schedule="* * * * *"))
         await asyncio.sleep(70)
         runner.machine.clock.wall_error_s = error_s
