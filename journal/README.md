@@ -639,3 +639,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [alias-03](bug-alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |
 | [renewer-01](bug-renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
 | [renewer-02](bug-renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
+| [tail-02](bug-tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |

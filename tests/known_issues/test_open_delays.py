@@ -7,6 +7,8 @@ from writer.test_starved_transactions import repeat
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.liveness import longest_wait
+from bucketlog_lab.simulation.nuisances import deaf_busy_writer
 
 
 @open_bug("large-01")
@@ -66,3 +68,10 @@ async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(worl
     world.bucket.distances_s |= {node.name: 1.2 for node in nodes}
     await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
     expect(max(waits) < 3 + 12 * 1.26, f"a write took {max(waits):.0f} s")
+
+
+@open_bug("tail-02")
+def test_every_write_is_saved_within_its_bound_beside_a_deaf_busy_writer():
+    for seed in range(60):
+        wait = longest_wait(seed, deaf_busy_writer)
+        expect(wait.share_of_bound < 1, wait)

@@ -69,6 +69,13 @@ async def deaf_combiner(world: World, random: Random) -> None:
         world.bucket.heal(fault)
 
 
+async def deaf_busy_writer(world: World, random: Random) -> None:
+    """One near writer never rests, and can never read the inbox."""
+    await _start_busy_writers(world, 1)
+    [node] = world.machines["busy0"].nodes
+    world.bucket.inject(random.choice(_DEAFNESS), "GET,LIST", names.INBOX, client=node.name)
+
+
 async def date_going_back(world: World, random: Random) -> None:
     await _start_busy_writers(world, 3)
     await asyncio.sleep(random.uniform(1, 4))

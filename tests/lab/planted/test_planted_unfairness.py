@@ -14,7 +14,13 @@ from bucketlog.writer.mailbox import Letter
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog_lab.simulation.liveness import longest_wait
 from bucketlog_lab.simulation.loop import Stuck
-from bucketlog_lab.simulation.nuisances import NUISANCES
+from bucketlog_lab.simulation.nuisances import (
+    NUISANCES,
+    costly_writes,
+    date_going_back,
+    deaf_busy_writer,
+    malformed_posts,
+)
 
 MOST_SEEDS = 20
 
@@ -59,17 +65,16 @@ def a_post_is_dated_by_its_writer_alone():
 
 
 PLANTS = {
-    rounds_have_no_budget: "costly writes",
-    writers_take_no_turns: "costly writes",
-    a_bad_patch_fails_its_round: "malformed posts",
-    a_deaf_combiner_carries_on: "deaf combiner",
-    a_post_is_dated_by_its_writer_alone: "date going back",
+    rounds_have_no_budget: costly_writes,
+    writers_take_no_turns: costly_writes,
+    a_bad_patch_fails_its_round: malformed_posts,
+    a_post_is_dated_by_its_writer_alone: date_going_back,
 }
 
 
 def is_fair(seed, nuisance):
     try:
-        return longest_wait(seed, NUISANCES[nuisance]).share_of_bound < 1
+        return longest_wait(seed, nuisance).share_of_bound < 1
     except (Error, Stuck):
         return False
     except RuntimeError as error:  # the loop's report of a task that failed unwatched
@@ -89,3 +94,14 @@ def test_the_check_catches(plant):
     with plant():
         seed = next((seed for seed in range(MOST_SEEDS) if not is_fair(seed, PLANTS[plant])), None)
     assert seed is not None and is_fair(seed, PLANTS[plant])
+
+
+def test_the_check_catches_a_deaf_combiner_that_carries_on():
+    """The product itself fails a few seeds of this nuisance (tail-02), so the plant must fail one that it passes."""
+
+    def is_caught(seed):
+        with a_deaf_combiner_carries_on():
+            is_unfair = not is_fair(seed, deaf_busy_writer)
+        return is_unfair and is_fair(seed, deaf_busy_writer)
+
+    assert any(map(is_caught, range(MOST_SEEDS)))
