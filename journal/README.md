@@ -351,6 +351,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-14](bug-fences-14-sandboxes-share-a-name.md) | sandboxes that start together share one holder's file | fixed |
 | [fences-15](bug-fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | fixed |
 | [fences-16](bug-fences-16-holders-file-cannot-be-written.md) | a full `/dev/shm` ends a process's leases, and fails its jobs | fixed |
+| [fences-17](bug-fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | fixed |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |

@@ -244,6 +244,30 @@ def test_a_job_that_is_cancelled_refuses_its_own_programs_and_none_of_a_later_jo
     assert outcomes(main) == ["refused", *["saved"] * 5, "refused"]
 
 
+def test_a_job_does_not_start_again_because_a_process_above_its_runner_lost_a_lease(outcomes):
+    main = """
+    def job(_):
+        print("started", flush=True)
+        sys.stdin.read()
+        return {"put": {"result": 1}}
+
+    if sys.argv[1:]:
+        sys.stdin.readline()
+        db.work({"job": job}, max_jobs=1)
+    else:
+        runner = subprocess.Popen([*PUT[:2], "run"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
+            db.jobs.submit("job", id="j")
+            print(file=runner.stdin, flush=True)
+            runner.stdout.readline()
+            db.break_lease("x")
+        runner.communicate()
+        db.sync()
+        print(db.jobs.show("j").state, bool(db.get("result")))
+    """
+    assert outcomes(main) == ["failed", "False"]
+
+
 def test_a_program_that_blocks_its_holders_loop_during_a_release_is_saved(outcomes):
     main = """
     async def hold(db, released):

@@ -29,6 +29,7 @@ from bucketlog.leases.fences import borrowers, own_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of
 
@@ -189,7 +190,14 @@ class Custody:
             fence.check()
             if await self._checkout.read(lambda view: version_of(view, fence.key), 0) == generation:
                 return fence.key, generation
-        raise _TryAgain if await fence.goes_on_after(generation) else RunnerFenced
+        if await fence.goes_on_after(generation):
+            raise _TryAgain
+        if isinstance(fence, HoldersFence):  # the runner may be no part of that work, so this is no cause to run again
+            raise Conflict(
+                "A process above its runner lost a lease. If the runner is no part of the work under that, start it "
+                "in `db.unfenced()`."
+            )
+        raise RunnerFenced
 
     def is_mine(self, attempt: Attempt) -> bool:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
