@@ -333,3 +333,30 @@ def test_a_write_does_not_wait_for_a_stopped_loop_to_release_a_broken_lease(url,
         with pytest.raises(LeaseLost):
             loop.run_until_complete(task)
         db.forget_lost_leases()
+
+
+@pytest.mark.parametrize("oldest", ["withdrawn", "on another loop"])
+def test_a_call_that_does_not_end_is_withdrawn_though_an_older_one_is_still_listed(url, tmp_path, oldest):
+    async def opened():
+        return await aio.open(tmp_path, timeout=3)
+
+    def begin_endless(loop, db):
+        endless.append(loop.create_task(db.transact(lambda _: loop.create_future())))
+        step(loop)
+
+    with both_databases(url, tmp_path) as (loop, db, blocking), second_loop(tmp_path) as (other_loop, other_db):
+        endless, later = [], loop.run_until_complete(opened())
+        try:
+            if oldest == "withdrawn":
+                begin_endless(loop, db)
+                loop.run_until_complete(later.put("k", "between"))
+            else:
+                begin_endless(other_loop, other_db)
+            begin_endless(loop, db)
+            loop.run_until_complete(later.put("k", "later"))
+        finally:
+            for task in endless:
+                task.cancel()
+                task.get_loop().run_until_complete(asyncio.wait([task]))
+            loop.run_until_complete(later.close())
+        assert blocking.get("k").value == "later"

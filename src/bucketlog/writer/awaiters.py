@@ -74,7 +74,7 @@ def passed_through(error: BaseException) -> list[object]:
     return [
         frame.f_locals.get("fut" if frame.f_code.co_name == "wait_for" else "self")
         for frame, _ in walk_tb(error.__traceback__)
-        if frame.f_globals.get("__package__") == "asyncio"
+        if frame.f_globals.get("__package__") == "asyncio" or frame.f_globals.get("__name__") == "nest_asyncio"
     ]
 
 

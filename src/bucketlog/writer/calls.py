@@ -15,7 +15,8 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from itertools import count
 from pathlib import Path
-from typing import Final, NamedTuple
+from traceback import walk_stack
+from typing import Final, NamedTuple, cast
 
 from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
@@ -32,9 +33,16 @@ _OVERTAKEN: Final = (
 )
 
 
-def _run_marker() -> object:
-    """Each run of a loop installs a new hook for async generators, so its identity tells one run from the next."""
-    return sys.get_asyncgen_hooks().firstiter
+def _run_markers() -> list[object]:
+    """An object for each run of a loop that this code is part of, innermost first. Its identity tells runs apart.
+
+    A run installs a new hook for async generators. Those of `nest_asyncio` may install none, so their frames serve.
+    """
+    hook = sys.get_asyncgen_hooks().firstiter
+    if not hasattr(loop := asyncio._get_running_loop(), "_nest_patched"):
+        return [hook]
+    run_code = cast(asyncio.AbstractEventLoop, loop).run_until_complete.__code__
+    return [*(frame for frame, _ in walk_stack(sys._getframe()) if frame.f_code is run_code), hook]
 
 
 class LoopRun:
@@ -49,7 +57,7 @@ class LoopRun:
     @property
     def is_current(self) -> bool:
         """Whether this very code is part of it."""
-        return _run_marker() is self._marker
+        return any(marker is self._marker for marker in _run_markers())
 
 
 class Call:
@@ -186,7 +194,7 @@ def current_call() -> Call | None:
 def as_one_call(folder: Path) -> Iterator[None]:
     """Gives the block's writes to that checkout one place in their caller's order. An inner block shares it."""
     if (call := current_call()) is None or call.run.folder != folder:
-        key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_marker())
+        key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_markers()[0])
         call = Call(_runs.get(key) or _runs.setdefault(key, LoopRun(folder, loop, marker)))
         call.run.calls[call] = None
     call.depth += 1
@@ -228,7 +236,8 @@ def earlier_runs() -> list[tuple[LoopRun, list[Call]]]:
         return []
     earlier: list[tuple[LoopRun, list[Call]]] = []
     for run in reversed(loop_runs()):
-        if run.folder == call.run.folder and run is not call.run:
+        is_around_it = run.loop is call.run.loop and run.is_current  # if runs are nested
+        if run.folder == call.run.folder and run is not call.run and not is_around_it:
             is_ahead = run.loop is call.run.loop or any(run.thread == later.thread for later, _ in earlier)
             calls = list(run.calls) if is_ahead or stands_still(run.loop) else []
             if calls := [other for other in calls if other.number < call.number]:

@@ -65,6 +65,8 @@ class Sequencer:
         """Afterwards no call that the caller may have abandoned can land, unless its id is among the doubts."""
         if not (runs := earlier_runs()):
             return
+        oldest = next((calls for _, calls in runs if any(call.is_running_here for call in calls)), None)
+        calls: list[Call] = []
         await self._require_writable()
         try:
             async with self._client.env.timeout(timeout_s, unless=self._client.headway().was_made):
@@ -74,7 +76,7 @@ class Sequencer:
                     await self._overtake(calls, timeout_s)
                     forget_if_closed(run)
         except TimeoutError:
-            if stuck := [call for call in runs[0][1] if call.is_running_here]:
+            if calls is oldest and (stuck := [call for call in calls if call.is_running_here]):
                 for call in stuck:
                     call.withdraw()
                 return await self.behind_earlier_calls(timeout_s)
