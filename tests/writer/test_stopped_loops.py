@@ -360,3 +360,25 @@ def test_a_call_that_does_not_end_is_withdrawn_though_an_older_one_is_still_list
                 task.get_loop().run_until_complete(asyncio.wait([task]))
             loop.run_until_complete(later.close())
         assert blocking.get("k").value == "later"
+
+
+def test_ctrl_c_inside_a_poll_does_not_tell_its_reader_that_the_database_is_closed(url, tmp_path, monkeypatch):
+    async def interrupted(replica, whole, read_head=Replica.read_head):
+        if asyncio.get_running_loop() is loop and interruptions:
+            raise interruptions.pop()
+        return await read_head(replica, whole)
+
+    async def opened():
+        return await aio.open(tmp_path, follow=False)
+
+    bucketlog.init(url, tmp_path)
+    with asyncio.Runner() as runner:
+        loop, db, interruptions = runner.get_loop(), runner.run(opened()), [KeyboardInterrupt]
+        saved = runner.run(db.put("k", 1))
+        monkeypatch.setattr(Replica, "read_head", interrupted)
+        with pytest.raises(KeyboardInterrupt):
+            loop.run_until_complete(task := loop.create_task(db.sync()))
+        try:
+            assert loop.run_until_complete(task).commit == saved.commit
+        finally:
+            runner.run(db.close())

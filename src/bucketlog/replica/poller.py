@@ -235,6 +235,11 @@ class Poller:
             if not asked and str(error) != str(self._error):
                 logger.warning("cannot follow the log: %s", error)
             self._error = error
+        except (KeyboardInterrupt, SystemExit):  # the loop may run again, and a cancellation would pass for closing
+            succeeded = False
+            if asked and not asked.done():
+                asked.set_result(succeeded)
+            raise
         finally:
             if self.error:
                 self._replica.changed.notify()
