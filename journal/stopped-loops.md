@@ -36,7 +36,8 @@ We set out to build the engine thread, and gave it up on paper.
 
 Each call of the API that writes is listed with the *run* of the loop that it began in. Every `run_forever` installs a new
 hook for async generators, in asyncio and in uvloop, so the identity of `sys.get_asyncgen_hooks().firstiter` tells runs
-apart. A call that is still in its run was not passed by Ctrl-C.
+apart. Under `nest_asyncio` the frame of `run_until_complete` does (loops-08). A call that is still in its run was not passed
+by Ctrl-C.
 
 A commit has one sender at a time, and a list of those that it has had. Whoever takes it over first settles each earlier
 sender's id, and sends the request only if none was saved. A sender that has been replaced can draw no id, and what it
@@ -84,8 +85,6 @@ was left out.
   they share no round (loops-06). A long import that such a write has waited for until its timeout is withdrawn.
 - Once a loop runs again, its old calls are running. A write from another thread is then concurrent with them.
 - Under `run_until_complete`, Python raises `KeyboardInterrupt` in whatever code the loop is running. If that is asyncio's
-  own, a task may never wake. If it is the poller, that database's writes may raise `Unavailable` until it is opened again.
+  own, a task may never wake. If it is the database's own, its writes may raise `Unavailable` until it is opened again.
   `asyncio.run` cancels its task instead.
-- `nest_asyncio` installs no hook in `run_until_complete`, so its runs look like one. A rewind that Ctrl-C left there can
-  still land after a later write, as in 0.2.3.
 - If the database that has taken a commit over is closed, that commit ends `Unavailable` or unknown.
