@@ -58,14 +58,7 @@ class _Threads:
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future = Future[T]()
         task = partial(copy_context().run, settle, future, work)
-        with self._lock:
-            if isinstance(work, MayStall):
-                self._start(task)
-            else:
-                if self._sharing < _MOST_SHARED:
-                    self._start(self._serve)
-                    self._sharing += 1
-                self._waiting.append(task)
+        self._start(task if isinstance(work, MayStall) else partial(self._serve, task))
         self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         return future
@@ -77,7 +70,13 @@ class _Threads:
     def _start(self, work: Callable[[], None]) -> None:
         start_daemon("bucketlog work", work)
 
-    def _serve(self) -> None:
+    def _serve(self, task: Callable[[], None]) -> None:
+        """Only these threads take the lock. A caller that held it could be interrupted by a handler that needs it."""
+        with self._lock:
+            self._waiting.append(task)
+            if self._sharing == _MOST_SHARED:
+                return
+            self._sharing += 1
         while True:
             with self._lock:
                 if not self._waiting:

@@ -12,7 +12,7 @@ import uvloop
 from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
 
 import bucketlog
-from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, threads, write_ids
 from bucketlog.leases import releases
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import calls
@@ -382,3 +382,18 @@ def test_ctrl_c_inside_a_poll_does_not_tell_its_reader_that_the_database_is_clos
             assert loop.run_until_complete(task).commit == saved.commit
         finally:
             runner.run(db.close())
+
+
+def test_a_handler_can_write_while_its_loop_is_starting_a_thread(url, tmp_path, monkeypatch):
+    """Both values are large enough to be encoded on one."""
+
+    def interrupted(name, work, start_daemon=threads.start_daemon):
+        if threading.current_thread() is threading.main_thread() and handlers:
+            handlers.pop()()
+        start_daemon(name, work)
+
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        handlers = [lambda: blocking.put("k", "stopped" * 10_000)]
+        monkeypatch.setattr(threads, "start_daemon", interrupted)
+        saved = loop.run_until_complete(db.put("k", "running" * 10_000))
+        assert not handlers and saved.commit < blocking.get("k").version
