@@ -630,6 +630,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loops-07](bug-loops-07-second-endless-call.md) | a call that never ends is not withdrawn if an older one is still listed | fixed |
 | [loops-08](bug-loops-08-nest-asyncio.md) | under `nest_asyncio` an interrupted rewind lands after a later write | fixed |
 | [loops-09](bug-loops-09-open-database-said-to-be-closed.md) | after Ctrl-C inside a poll, an open database is said to be closed | fixed |
+| [loops-10](bug-loops-10-handler-waits-for-the-thread-pool.md) | a signal handler's write hangs if its loop was starting a thread | fixed |
 | [spares-07](bug-spares-07-recovery-from-a-rival-round.md) | a checkout that read a rival round recovers without the saved one | fixed |
 | [spares-08](bug-spares-08-gap-left-by-an-older-release.md) | rounds that an older release left without spares cut off later writes | fixed |
 | [spares-09](bug-spares-09-recovery-killed-before-its-mark.md) | after a recovery that was killed, the old `head` can come back and take writes | fixed |
