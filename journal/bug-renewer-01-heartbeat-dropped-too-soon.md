@@ -15,10 +15,11 @@ Fix: The heartbeat goes on until the lease has been replaced, or its work has en
 - A lapsed heartbeat is renewed only with a recent `head`, as a live one is. Before, a blocked runner that could write but not
   read the log kept its jobs for ever.
 - A runner whose disk has failed for 30 s lets go of a job that it is trying to resume, as of one that it is trying to end.
+  On a full tmpfs, another runner had the job 35 s after the outage. No test covers that.
 - While the loop is running, writes still wait for its new lease. Otherwise they would give up 5 s after a revocation, though
   the job may yet be regained.
 
 Limit: The lock `code of job ID` is still dropped once the loop has heard of its lapse.
 
-Test: `test_an_outage_costs_no_job_that_begins_to_keep_the_gil_once_its_lease_has_lapsed` and the next, in
+Test: `test_an_outage_costs_no_job_that_begins_to_keep_the_gil_once_its_lease_has_lapsed` and the next two, in
 `tests/cli/test_cli_renewer.py`. For async jobs, `tests/cli/test_cli_blocked_through_outages.py`.

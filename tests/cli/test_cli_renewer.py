@@ -110,6 +110,9 @@ def test_an_outage_of_a_third_of_the_ttl_costs_no_job_that_keeps_the_gil(cli, te
     start(cli, teammate, ttl_s=18)
     watch(cli, env=os.environ | store.environ("spare"))
     await_renewals(store, url, 3)
+    began_at = time.monotonic()
+    await_renewals(store, url, 2)
+    time.sleep(0.85 * (time.monotonic() - began_at))  # so that it begins just before a renewal is due
     lapse_leases(store, ttl_s=5, client="test")
     await_renewals(store, url, 3)
     finish(cli, teammate)
@@ -145,6 +148,23 @@ def test_a_runner_that_can_renew_but_not_read_the_log_loses_its_job(cli, teammat
     store.set_faults([Fault("internal", method="GET", prefix=f"{url}/head", client="runner")])
     watch(cli)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["lost", "done"]
+
+
+def test_a_write_waits_for_a_running_loop_that_is_slow_to_regain_a_revoked_lease(cli, teammate, store, url):
+    adding = "task = lambda job, task=task: task(job) and db.add('n') and None"
+    start(cli, teammate, before=["env", "AWS_ACCESS_KEY_ID=runner"], once_open=adding, frees=True)
+    await_renewals(store, url, 2)
+    store.set_faults([Fault("outage", client="runner")])
+    define(cli, other=script("true"))
+    cli.start("work")
+    until(lambda: outcomes(teammate.jobs.show("one")) == ["lost"])
+    (cli.folder / "gate").write_text("x")
+    refusals = [Fault("internal", method="PUT", client="runner", prefix=f"{url}/{key}") for key in ("head", "inbox")]
+    store.set_faults([Fault("match_missing"), *refusals])
+    time.sleep(2 * TTL_S)  # a write gives up on a blocked loop after 5 s
+    store.clear_faults()
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
+    assert teammate.get("n").value == 1
 
 
 def test_a_runner_whose_group_is_paused_loses_its_job(cli, teammate):
