@@ -32,6 +32,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
+| [Held recoveries](held-recoveries.md) | How a recovery keeps a write that is saved while its swap is held up | |
 | **Storage** | | |
 | [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
 | [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |
@@ -636,6 +637,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-09](bug-spares-09-recovery-killed-before-its-mark.md) | after a recovery that was killed, the old `head` can come back and take writes | fixed |
 | [spares-10](bug-spares-10-far-writer-outrun-before-its-swap.md) | a far writer that is outrun while it checks a spare never posts | fixed |
 | [spares-11](bug-spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | open |
+| [spares-12](bug-spares-12-write-under-a-held-recovery.md) | a recovery whose swap is held up leaves out a saved write | fixed |
 | [purge-01](bug-purge-01-earlier-erasure-takes-last-copy.md) | going back to a place deletes the last copy of commits that were never erased | fixed |
 | [purge-02](bug-purge-02-imports-manifest-passes-for-erased.md) | a recovery deletes the history since an erasure that had finished | fixed |
 | [alias-01](bug-alias-01-forced-recovery-replaces-the-store.md) | a forced recovery takes the healthy store for its own clone | fixed |

@@ -12,6 +12,7 @@ Cause: Only the recovery stored the mark.
 
 Fix: So does whoever builds on a recovery's round. It tries once, since the recovery may have done without a damaged object
 of that name, which must not stop every write. If that try fails too, only a checkout that is ahead notices the old `head`.
+Since [spares-12](bug-spares-12-write-under-a-held-recovery.md), one try is enough only if the recovery met that object or has finished.
 
 Cost: One PUT in the first write after a recovery.
 

@@ -90,10 +90,8 @@ versioned. A store that waits has a spare of every saved write, so there a failu
 The tester was a model, and its times are simulated. Its bugs are spares-07 to spares-11.
 
 **The look before a recovery's swap can be beaten.** Hold the swap, put `head` back, write, delete `head` again, and release
-it: the write was called saved, and is left out. Release 0.2.3's mark stopped that writer. The swap cannot tell, since it names
-an absence, and MinIO ignores an ETag for a missing key. Only an object that is stored *before* the swap could, and no writer can
-tell a paused recovery's mark from a dead one's, which was again-22. A recovery that is retrying reads `head` between tries, so it
-takes a pause or a hung request, and a second loss within it. The guarantees list that as an assumption.
+it: the write was called saved, and is left out. Release 0.2.3's mark stopped that writer. It was first listed as an assumption, and is
+now [closed](held-recoveries.md).
 
 **So can the skipped wait,** but only by a write in the very round that turns the wait on. That is before the command answers, so
 it has the old setting's promise.

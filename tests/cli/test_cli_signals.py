@@ -11,8 +11,8 @@ from shell import PATIENCE_S
 from bucketlog_lab.store import Fault
 
 
-def interrupt_at_its_swap(cli, store, url, fault, *words, number=signal.SIGINT):
-    store.set_faults([Fault(fault, method="PUT", prefix=f"{url}/head", count=1)])
+def interrupt_at_its_swap(cli, store, url, fault, *words, number=signal.SIGINT, skip=0):
+    store.set_faults([Fault(fault, method="PUT", prefix=f"{url}/head", count=1, skip=skip)])
     command = cli.start("--json", *words)
     store.wait_until_held()
     command.send_signal(number)
@@ -35,7 +35,7 @@ def test_an_interrupted_reset_names_its_id(cli, teammate, store, url, write):
 def test_an_interrupted_recovery_names_its_id(cli, store, url):
     cli("put", "a", "1")
     store.delete(f"{url}/head")
-    [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "recover", "--yes")
+    [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "recover", "--yes", skip=1)  # its notice
     store.release()
     assert cli.json("outcome", id)["commit"] == cli.json("status")["commit"] > 10**9
 

@@ -73,7 +73,7 @@ async def test_an_interrupted_recovery_names_its_id():
         a = await world.start("a", follow=False)
         await fill(a.db, 3)
         world.bucket.delete("head")
-        world.bucket.inject("hold_reply", "PUT", "head", count=1)
+        world.bucket.inject("hold_reply", "PUT", "head", count=1, when=lambda _: "head" in world.bucket.objects)
         with pytest.raises(TimeoutError) as interrupted:
             async with asyncio.timeout(5):
                 await bucketlog.aio.recover(a.machine.path, environment=a.env, bucket=a.bucket)

@@ -147,6 +147,7 @@ class _Collector:
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
         if len(lineages := self._before.index.lineages) > 1:  # the rounds that show them may be about to go
+            await checkout.confirm(self._before)  # or a recovery that is overtaken would count as opened
             await state_opening(self._client, checkout.store_id, Opening(lineages))
         place, trail = self._client.bucket, None
         if self._drops_history:

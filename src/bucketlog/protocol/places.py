@@ -16,6 +16,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, NO_LINEAGE, Kind, kind_o
 from bucketlog.protocol.records import SYSTEM
 
 STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in for `head` after a double swap
+RECOVERING_NOTICE: Final = STOP_NOTICE + b"0 is missing, and is being recovered by "
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
 HOME_KEY: Final = SYSTEM + b"home"  # the record that has a copy of the home
 AMAZON: Final = "AWS"  # how the empty endpoint is shown and given
@@ -115,6 +116,11 @@ def forward_in(data: bytes) -> Forward | None:
 
 def stop_notice(round: int, cause: str) -> bytes:
     return STOP_NOTICE + f"{round} {cause}. Run `bucketlog recover`.\n".encode()
+
+
+def recovering_notice(id: bytes) -> bytes:
+    """It stands where `head` was missing, until the recovery with that id replaces it."""
+    return RECOVERING_NOTICE + f"{id.hex()}. If that has ended, run `bucketlog recover`.\n".encode()
 
 
 def recovery_mark(round: int) -> bytes:

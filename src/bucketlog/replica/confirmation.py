@@ -18,28 +18,26 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
-from typing import Final, TypeVar
+from typing import TypeVar
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, Stored, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, Listed, Stored, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
-from bucketlog.protocol.places import is_end_mark, recovery_mark, stop_notice
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.protocol.segments import encode_segment
+from bucketlog.replica.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
 from bucketlog.replica.late_uploads import get_start, spare_unsealed, take_back_if_erased
-from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
 
-PROMPT_SPARE_S: Final = 2.0
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
@@ -82,7 +80,6 @@ class Confirmer:
                 await self._secure(frame, _lineage_before(head, frame), self._replica.known.etag, False, checks)
         if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
-        await _mark_recovered_end(self._client, head)
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
         async with AsyncExitStack() as checks:
@@ -99,6 +96,8 @@ class Confirmer:
         """A spare that it stores is checked for an erasure while the caller goes on, and `checks` waits for that."""
         if frame.chain == self._secured:
             return
+        if frame.is_reset and not is_own:
+            await self._settle_recovery(frame)
         client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(get_start(client, names.ANCHOR, _START_BYTES))
         try:
@@ -117,6 +116,18 @@ class Confirmer:
         finally:
             await stop(anchor)
         self._secured = frame.chain
+
+    async def _settle_recovery(self, frame: Frame) -> None:
+        """Before its round has a spare, which would tell a later recovery that the store went on from it."""
+        etag = (known := self._replica.known).etag
+        head = known.head or await _answered(self._current_head())
+        if not await _answered(settle_recovery(self._client, head)):
+            with suppress(Unavailable):  # the next writer tries again
+                await self._client.swap(names.HEAD, overtaken_notice(frame.round), etag)
+            raise Unavailable(
+                "The store took a write while it was being recovered, and `head` lacks it",
+                advice="Run `bucketlog recover`, which finds it.",
+            )
 
     async def _claim_spare(self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack) -> bytes | None:
         """None once it is the round's. Otherwise, what `head` should be instead."""
@@ -232,20 +243,6 @@ async def is_emptied(client: BucketClient, head: Head) -> bool:
     """Whether the store needs more than that `head`, and has lost it, and its anchor too."""
     needed = head.index.snapshots[-1].key or next((segment.key for segment in head.index.segments), "")
     return bool(needed) and not (await client.listed(needed) or await client.listed(names.ANCHOR))
-
-
-async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
-    """No spare follows a place's last round, so that `head` could be put back and take writes. This takes the name."""
-    with suppress(Unavailable):
-        await client.swap(names.spare_after(last), mark, CREATE)
-
-
-async def _mark_recovered_end(client: BucketClient, head: Head) -> None:
-    """A recovery may have been killed just after its swap. One try, since it may have done without that very object."""
-    lineage, at = head.index.lineages[-1], head.position
-    if lineage.cause == "recover" and lineage.fork and head.frames[-1].is_reset and lineage.commit == at.commit:
-        key, mark = names.spare_after(lineage.fork), recovery_mark(at.round - 1)
-        await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
 
 
 def spares_of_unsealed(head: Head) -> set[str]:

@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,20 +12,24 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, R
 from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Listed, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_after_moving
 from bucketlog.checkout import (
-    PROMPT_SPARE_S,
+    LATE_SPARE_WAIT_S,
     Checkout,
     Fence,
     LocalView,
     extend_trail,
     has_remains,
+    has_round_after,
     is_emptied,
+    is_overtaken,
     listed_name,
+    mark_end,
     naming_writes,
     new_home,
     not_home,
     note_departure,
     note_whereabouts,
     original_of,
+    overtaken_notice,
     read_collected_rounds,
 )
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
@@ -34,9 +38,17 @@ from bucketlog.history.erasures import erased_through
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
-from bucketlog.protocol.head import CombinerInfo, Head
+from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, Lineage
-from bucketlog.protocol.places import STOP_NOTICE, Home, backup_head, is_end_mark, recovery_mark, stop_notice
+from bucketlog.protocol.places import (
+    STOP_NOTICE,
+    Home,
+    backup_head,
+    is_end_mark,
+    recovering_notice,
+    recovery_mark,
+    stop_notice,
+)
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
@@ -74,7 +86,10 @@ PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, th
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
-_LATE_SPARE_WAIT_S = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
+
+
+class _Overtaken(Conflict):
+    """A recovery's `head` lacked a write, and has been replaced with a stop notice."""
 
 
 async def recover(
@@ -98,13 +113,20 @@ async def recover(
     await note_own_alias(checkout, to, force)
     if to:
         await require_another_server(checkout, to)
-    async with (
-        stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
-        aclosing(checkout.client.at(checkout.bucket.url)) as origin,
-    ):
-        recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
-        found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
-        return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
+
+    async def attempt() -> Recovery:
+        async with (
+            stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
+            aclosing(checkout.client.at(checkout.bucket.url)) as origin,
+        ):
+            recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
+            found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
+            return recovery.report(found) if dry_run else await recovery.run(found, message, fences)
+
+    if not to:  # or the first attempt would leave the checkout's client elsewhere
+        with suppress(_Overtaken):
+            return await attempt()
+    return await attempt()
 
 
 class _Recovery:
@@ -139,6 +161,7 @@ class _Recovery:
         self._on_erasures = ""  # for the report
         self._is_dry_run = dry_run
         self._waited = True  # for spares, at `_held`
+        self._old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
         self._emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
 
     async def survey_here(self) -> Standing:
@@ -264,6 +287,8 @@ class _Recovery:
         if self._is_elsewhere:
             waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
 
+        is_end_free = False
+
         def new_head() -> Head:
             disputed = self._left_out.rounds
             started = Lineage(start.lineage, fork, "recover", commit, held.commit, beyond_trail(disputed, recent))
@@ -271,7 +296,10 @@ class _Recovery:
             final = records.with_writes(noting(lineages), commit)
             draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
             decide_reset(draft, id, Note(env.author(), message), uploaded)
-            frame, index = draft.frame(start, time, waits), Index(lineages, [], [], start.round, start.round)
+            frame, index = (
+                draft.frame(start, time, waits, is_end_free),
+                Index(lineages, [], [], start.round, start.round),
+            )
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
             index = replace(index, snapshots=[snapshot], history_s=self._history_s(), home=home, waits_for_spares=waits)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
@@ -283,7 +311,7 @@ class _Recovery:
             self._do_without(error)
             recent = []
         await self._take_outputs()
-        write, [frame] = WriteState(), new_head().frames
+        write = WriteState()
         write.id, mark = id, recovery_mark(start.round)
         with naming_writes(write):
             async with self._withdrawn_if_refused(uploaded):
@@ -292,15 +320,21 @@ class _Recovery:
                     fence.check()
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
                     async with aclosing(earlier.client()) as old:
-                        await self._require_no_late_round(old)
-                    await self._predecessors.close(earlier, held, start.round, self._before_replacing, self._waited)
+                        await self._require_no_late_round(old, earlier.found, held)
+                        await self._predecessors.close(earlier, held, start.round, self._before_replacing, self._waited)
+                        await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
                 if not self._is_elsewhere or self._predecessors.has_met_target:
-                    await self._require_no_late_round(client)
+                    is_end_free = await self._require_no_late_round(client, found, fork)
+                [frame] = new_head().frames
                 write.note_sent(frame.round)
                 report, landed = await self._swap(found, kept, new_head, id)
+            await mark_ends(client, held, self._waited, found, mark)
+            if is_end_free and fork != held:
+                await mark_end(client, fork, mark)
+            with _unknown_if_unavailable(id):
+                await self._stop_if_overtaken(landed)
             write.decide(frame.decision_on(id))
             await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
-            await mark_ends(client, held, self._waited, found, mark)
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
             if client.bucket.endpoint == self._origin.bucket.endpoint:
                 for closed in self._to_close:
@@ -322,20 +356,59 @@ class _Recovery:
         frames = self._checkout.recent_frames()
         return not frames or frames[-1].waits_for_spare
 
-    async def _require_no_late_round(self, client: BucketClient) -> None:
-        """It may be saved, if a swap has made `head` again since the survey, or if its spare could not be listed."""
-        key = names.spare_after(self._held)
-        if not self._waited or self._salvage.has_met(client.bucket, key):
-            return
+    async def _require_no_late_round(self, client: BucketClient, found: Standing, last: Position) -> bool:
+        """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
+
+        True if it found the name of the next round's spare free, in a store that waits.
+        """
+        if (
+            self._salvage.has_met(client.bucket, names.spare_after(last))
+            if self._waited
+            else found.head or found.forward
+        ):
+            return False
         try:
-            is_late = await client.listed(key) and not await client.read(key, is_end_mark)
+            is_late = await (has_round_after(client, last) if self._waited else self._has_new_remains(client, last))
         except Unavailable as error:
-            return self._do_without(error)
+            self._do_without(error)
+            return False
         if is_late:
-            raise Conflict(
-                f"A write has reached {client.bucket.url} since this recovery began, so nothing was recovered. "
-                "Run it again, and it keeps that write."
+            raise Conflict(_late_write(client.bucket.url))
+        return self._waited
+
+    async def _has_new_remains(self, client: BucketClient, last: Position) -> bool:
+        """Of later rounds, in a store that does not wait: there a spare's name cannot be foretold."""
+        first = names.spare(last.lineage, last.round + 1, b"")
+        for entry in await client.listing(first[: first.rindex("/") + 1], first):
+            if not self._salvage.has_met(client.bucket, entry.key) and await client.listed(entry.key):
+                return True
+        if (surveyed := self._old_heads.get((client.bucket.url, client.bucket.endpoint))) is None:
+            return False
+        body = await last_replaced_head(client, last.store_id, self._history_round)
+        if body in (b"", surveyed) or HeadBytes(body).header.position == last:
+            return False
+        await self._keep_head(client, Standing(CREATE, body))  # a closed place's old versions are not read
+        return True
+
+    async def _stop_if_overtaken(self, head: Head) -> None:
+        """A swap cannot tell that `head` came back, took a write, and was lost again."""
+        client = self._client
+        if not await is_overtaken(client, head):
+            return
+        if self._is_dry_run:
+            raise NotLive(
+                f"The last recovery of {client.bucket.url} lacks a write that came while it ran",
+                advice="Run `bucketlog recover`, which finds it.",
             )
+        found = await examine(client)
+        if found.head and found.head.position == head.position:
+            await client.swap(names.HEAD, overtaken_notice(head.position.round), found.replaces)
+        elif found.head and found.head.position.lineage == head.position.lineage:
+            raise Diverged(
+                f"An older release has written to {client.bucket.url} since it was recovered without a write that "
+                "came meanwhile. The checkout that made that write still has it."
+            )
+        raise _Overtaken(_late_write(client.bucket.url))
 
     async def _stop_if_emptied(self, found: Standing) -> Standing:
         """Only its lack of an anchor keeps writers from that `head`, and the recovery is about to store one."""
@@ -364,12 +437,19 @@ class _Recovery:
     async def _swap(
         self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes
     ) -> tuple[Recovery, Head]:
-        client, first = self._client, found
+        client, first, notice = self._client, found, recovering_notice(id)
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
         is_hurried = False  # writers would replace `head` again during any other request
         while True:
             report, head, before = replace(self.report(found), replaced_head=kept), new_head(), found
-            if await replace_head(client, found.replaces, head.encode()):
+            if found.body == notice:
+                await self._require_no_late_round(client, found, self._held)
+            if found.replaces == CREATE and not self._waited:
+                # No end mark guards this store. So the swap names an object, which any write would have replaced.
+                if etag := await replace_head(client, CREATE, notice):
+                    found = Standing(etag, notice)
+                    continue
+            elif await replace_head(client, found.replaces, head.encode()):
                 if is_hurried:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
@@ -377,7 +457,7 @@ class _Recovery:
             if found.head and self._left_out.commit is not None and retry.failures % _RACES_BEFORE_A_TURN:
                 await _ask_for_a_turn(client, found.head.position)
             await retry.pause(longest_s=_LONGEST_PAUSE_S)
-            try:
+            with _unknown_if_unavailable(id):
                 found = await examine(client)
                 if found.head and head.position.lineage in [lineage.id for lineage in found.head.index.lineages]:
                     return report, head
@@ -385,6 +465,13 @@ class _Recovery:
                     await self._require_unhealthy(found.head)
                     raise Conflict("A collection may have deleted this recovery's snapshot. Run it again.")
                 goes_on = before.head and found.head and self._left_out.goes_on_from(before.head, found.head)
+                if found.body == notice:
+                    before = found
+                elif found.store_id is None and found.replaces != before.replaces and not self._waited:
+                    changed = f"Someone else has just changed {client.bucket.url}"
+                    if before.replaces == CREATE:  # so only the notice was sent
+                        raise Conflict(f"{changed}, so nothing was recovered.")
+                    raise Unavailable(changed)
                 if is_hurried := bool(goes_on and is_same_state(first, found)):
                     self._account_for(client, before, found)
                 elif found.head and not self._original_of(found.home):
@@ -395,9 +482,6 @@ class _Recovery:
                     raise client.unavailable("replace head")
                 if found.replaces != before.replaces and not is_hurried:
                     kept = await self._before_replacing(client, first, found)
-            except Unavailable as error:
-                advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
-                raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
 
     async def _plan_purge(self, target: Place) -> None:
         """The client must be at that place."""
@@ -463,7 +547,7 @@ class _Recovery:
         if any(url == emptied for emptied, _ in self._emptied):
             return f"The objects of {url} have been deleted, all but its head."
         if found.head is None:
-            return f"The head of {url} is {'missing' if found.replaces == CREATE else 'damaged'}."
+            return f"The head of {url} is {'missing' if found.is_missing else 'damaged'}."
         return f"{url} was rolled back, and is now at commit {found.head.position.commit}."
 
     def _require_nothing_lost(self) -> None:
@@ -493,7 +577,7 @@ class _Recovery:
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
         checkout, salvage, env = self._checkout, self._salvage, self._checkout.env
-        settled_at = env.now() + _LATE_SPARE_WAIT_S  # every `head` has been read
+        settled_at = env.now() + LATE_SPARE_WAIT_S  # every `head` has been read
         heads = {place: head for place in places if (head := place.last_head)}
         for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
             await self._go_to(place)
@@ -552,12 +636,14 @@ class _Recovery:
         replaced, failure = {}, None
         for place in places:
             found = place.found
-            if not (found.forward or found.is_backup or place.copy_of or found.body.startswith(STOP_NOTICE)):
+            is_stopped = found.body.startswith(STOP_NOTICE) and not found.is_missing
+            if not (found.forward or found.is_backup or place.copy_of or is_stopped):
                 await self._go_to(place)
                 try:
                     replaced[place] = await last_replaced_head(
                         self._client, self._checkout.store_id, self._history_round
                     )
+                    self._old_heads[place.url, self._client.bucket.endpoint] = replaced[place]
                 except Unavailable as error:
                     failure = error
         return replaced, failure
@@ -572,7 +658,7 @@ class _Recovery:
     def _require_not_left(self, places: list[Place]) -> None:
         """A move keeps a copy of its forwarding address, which shows what a `head` that is past reading was."""
         for place in places:
-            is_damaged = place.found.store_id is None and place.found.replaces != CREATE
+            is_damaged = place.found.store_id is None and not place.found.is_missing
             if is_damaged and self._salvage.left_at.get(place.url, -1) >= self._held.round:
                 raise _damaged_forward(place.url)
 
@@ -594,6 +680,7 @@ class _Recovery:
     async def _require_unhealthy(self, head: Head) -> None:
         client, held = self._client, self._held
         divergence.require_same_store(held.store_id, head.position)
+        await self._stop_if_overtaken(head)
         if await is_emptied(client, head):
             self._emptied.add((client.bucket.url, client.bucket.endpoint))
             return
@@ -657,6 +744,22 @@ async def _ask_for_a_turn(client: BucketClient, at: Position) -> None:
     turn = Turn(id, at.round, at.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s)))
     ring = Post(env.random.randbytes(8), client.time() + turn_s, [turn]).encode(at)
     await client.bucket.put(names.BELL, ring, replaces=WHATEVER, timeout_s=REQUEST_TIMEOUT_S)
+
+
+@contextmanager
+def _unknown_if_unavailable(id: bytes) -> Iterator[None]:
+    try:
+        yield
+    except Unavailable as error:
+        advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
+        raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
+
+
+def _late_write(url: str) -> str:
+    return (
+        f"A write has reached {url} since this recovery began, so nothing was recovered. "
+        "Run it again, and it keeps that write."
+    )
 
 
 def _damaged_forward(url: str) -> NotLive:

@@ -9,7 +9,7 @@ from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Forward, Home, forward_in, handover_in
+from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, Home, forward_in, handover_in
 
 _MISSES_TO_BELIEVE = 4
 
@@ -22,6 +22,11 @@ class Standing(Struct, frozen=True):
     store_id: bytes | None = None  # unless it is missing or damaged
     head: Head | None = None  # a store's or a backup's
     forward: Forward | None = None
+
+    @property
+    def is_missing(self) -> bool:
+        """Or it was, and a recovery has left its notice there."""
+        return self.replaces == CREATE or self.body.startswith(RECOVERING_NOTICE)
 
     @property
     def is_backup(self) -> bool:
@@ -94,12 +99,12 @@ async def contradiction_of(client: BucketClient, head: Head) -> bytes:
     return await rival_of_last(client, head)
 
 
-async def replace_head(client: BucketClient, replaces: str, body: bytes) -> bool:
-    """One try. False proves nothing, so examine the place again."""
+async def replace_head(client: BucketClient, replaces: str, body: bytes) -> str | None:
+    """One try, which gives the new ETag. None proves nothing, so examine the place again."""
     reply = await client.bucket.put(names.HEAD, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
     if isinstance(reply, Unknown):
         client.note_failure("replace head", reply)
-    return isinstance(reply, Stored)
+    return reply.etag if isinstance(reply, Stored) else None
 
 
 def forward_between(old: Bucket, new: Bucket, round: int) -> Forward:

@@ -17,7 +17,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
-from bucketlog.protocol.places import Forward, forward_in, handover_in
+from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -94,6 +94,8 @@ class Witness:
             is_recovery = not (last or is_open)  # of a move that did not finish
             if not is_recovery and (place is not self._bucket or HeadBytes(last).whole() != self._head):
                 stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
+        elif body.startswith(RECOVERING_NOTICE) and stage.is_bucket_lost:
+            stage.reached["recovery's notice"] += 1
         elif kind == Kind.BACKUP and place is not self._bucket:
             self._backed_up[place.url] = set()
             if len(body) > ENVELOPE_BYTES:

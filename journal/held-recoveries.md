@@ -1,0 +1,48 @@
+# Held recoveries
+
+**Problem.** A recovery's swap is held up. Meanwhile `head` is put back, takes a saved write, and is lost again. The swap names
+an absence, so it lands, and the write is left out ([spares-12](bug-spares-12-write-under-a-held-recovery.md)). A tester, a
+model, found it. Of 42 simulated cases of it and its neighbours, 18 of the 24 in a store that waits failed, and all 18 in one
+that does not, before its own fix. None does now.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A mark before the swap, as in 0.2.3 | No. A dead recovery's mark stops a sound store (again-22, closer-04), and one that cannot be stored blocks the recovery (coda-01). |
+| Such a mark, which a writer may take back | No. The writer would have to make the swap fail, and on MinIO nothing does once `head` is missing again. |
+| Such a mark that holds the new `head`, so that a writer finishes the recovery | Not built. It is safe, but a recovery that was given up would still end every lease and the history, at the next write. |
+| A notice in `head`, then a look, then a swap on the notice's ETag | **Chosen where the store does not wait.** It is not enough on MinIO, where `If-Match` creates a missing key. |
+| The end mark after the swap decides | **Chosen where the store waits.** It needs a spare whose name is known beforehand, which other stores lack. |
+
+One rule for both would be simpler, but each fails where the other is needed.
+
+## The mark decides
+
+The write's spare and the recovery's mark have one name, and only one can be created. So a recovery's round is secured as any
+other is: by owning a name. The recovery, or whoever first builds on its round, stores the mark. If a spare is there, it replaces
+`head` with a stop notice. Nothing has been built on that round, so no write is lost with it, and no collection has run.
+`recover` then starts again by itself, or with `--to` says to run it again.
+
+Two facts are stated, so that a spare which is no news stops nothing.
+
+- Flag 128 on the recovery's round says that the name was free just before the swap. Without it, the recovery had met that
+  object, and discarded it or could not read it (closer-01).
+- The lineage's `opened` object says that the check is over. A recovery that cannot store its mark waits out the
+  [time bound](waiting-for-spares.md#a-time-bound-in-place-of-the-mark), looks, and says that it opened. A later spare was never
+  reported, so coda-01 stays fixed. A collection also states openings, and at first did so before the check, which undid it. Now it confirms the round first.
+
+A recovery that closes another place looks there again afterwards, before it opens the new one.
+
+## Costs
+
+The first write after a recovery makes one more GET. A recovery of a store that does not wait makes one more PUT, and lists the
+later spares and old versions again. If it is killed between its two PUTs, `head` is the notice, and `recover` treats that as missing.
+
+## What is left
+
+- **A store that is told not to wait, on a server like MinIO.** The swap lands whatever it names, and the writer touches nothing
+  but `head` before it reports. So neither can learn of the other. The guarantees list this as an assumption.
+- A write that turns the wait off during such a hold, and those after it, take no name that the mark could meet.
+- Release 0.2.3 does not check the mark. If it writes between the swap and the mark, `recover` fails with `Diverged`.
+- A checkout that reads the overtaken round has diverged, like one that reads a rival round. It refuses to recover without the write.

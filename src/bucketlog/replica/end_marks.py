@@ -1,0 +1,70 @@
+"""An end mark takes the name of the spare after a log's last round, so that no write is saved on an old `head`.
+
+A recovery stores it after its swap, which may have been held up while such a write was saved. So the mark decides
+between them: a recovery's round counts only once the mark has that name, or the recovery has said that it opened.
+"""
+
+import asyncio
+from typing import Final
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import CREATE, Fetched
+from bucketlog.errors import Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.places import is_end_mark, recovery_mark, stop_notice
+from bucketlog.protocol.position import Position
+from bucketlog.replica.late_uploads import get_start
+from bucketlog.replica.reader import HEAD_TIMEOUT_S
+
+PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
+LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
+
+
+async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
+    """Once `head` is replaced. When it returns, a saved round that follows `last` has its spare, or never will."""
+    settled_at = client.env.now() + LATE_SPARE_WAIT_S
+    try:
+        await client.swap(names.spare_after(last), mark, CREATE)
+    except Unavailable:
+        await asyncio.sleep(settled_at - client.env.now())
+
+
+async def has_round_after(client: BucketClient, last: Position) -> bool:
+    key = names.spare_after(last)
+    return bool(await client.listed(key)) and not await client.read(key, is_end_mark)
+
+
+async def is_overtaken(client: BucketClient, head: Head) -> bool:
+    """Whether it is a recovery's, and the old log took a round that the recovery never saw. It only reads."""
+    return bool(
+        (fork := _recovered_end(head))
+        and head.frames[-1].follows_spares
+        and not await client.listed(names.opened(head.position.lineage))
+        and await has_round_after(client, fork)
+    )
+
+
+async def settle_recovery(client: BucketClient, head: Head) -> bool:
+    """If it is a recovery's, which may have been killed just after its swap, store the mark. False if overtaken."""
+    if not (fork := _recovered_end(head)):
+        return True
+    at = head.position
+    key, mark = names.spare_after(fork), recovery_mark(at.round - 1)
+    if head.frames[-1].follows_spares and not isinstance(await get_start(client, names.opened(at.lineage), 1), Fetched):
+        return await client.swap(key, mark, CREATE) is None or not await is_overtaken(client, head)
+    # One try, since the recovery may have done without that very object.
+    await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
+    return True
+
+
+def overtaken_notice(round: int) -> bytes:
+    return stop_notice(round, "was a recovery's, which a write overtook")
+
+
+def _recovered_end(head: Head) -> Position | None:
+    """The old log's last position, if the last round is a recovery's."""
+    if not (head.frames and head.frames[-1].is_reset):
+        return None
+    lineage = head.index.lineages[-1]
+    return lineage.fork if lineage.cause == "recover" and lineage.commit == head.position.commit else None

@@ -1,0 +1,156 @@
+"""A recovery's swap is held up, while `head` is put back, takes a saved write and is lost again."""
+
+import asyncio
+
+import pytest
+from copies.places import HOME, NEW, recover_to, start_at
+from copies.test_rival_rounds import in_step
+from upkeep_helpers import joined_records, records
+
+from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.protocol.encoding import Kind, kind_of
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture(params=["like Amazon S3", "like MinIO"])
+def world(request):
+    with World() as world:
+        for place in world.bucket, world.bucket.place(NEW):
+            place.is_like_minio, place.is_behind_proxy = request.param == "like MinIO", True
+        yield world
+
+
+def is_spare(key):
+    return "/segments/" in key
+
+
+async def save_under_a_held_swap(world, to=None, **options):
+    """Gives the checkouts, the recovery and the fault that holds its swap."""
+    (saver, operator), head = await in_step(world, "saver", "operator")
+    world.bucket.delete("head")
+    swap = world.bucket.inject("hold", "PUT", "head", client="operator")
+    recovering = asyncio.ensure_future(recover_to(operator, to, **options))
+    await swap.reached()
+    world.bucket.write("head", head)
+    await saver.db.put("saved", 1)
+    world.bucket.delete("head")
+    return saver, operator, recovering, swap
+
+
+async def kill_after_its_swap(world, operator, recovering, swap):
+    world.bucket.on_write = lambda key, _: key == "head" and operator.machine.reboot()
+    world.bucket.heal(swap)
+    await asyncio.sleep(1)
+    world.bucket.on_write = None
+    recovering.cancel()
+    assert kind_of(world.bucket.read("head")) == Kind.FRONT
+
+
+@pytest.mark.parametrize("can_mark", [True, False])
+@pytest.mark.parametrize("discard", [False, True])
+@virtual
+async def test_the_recovery_keeps_the_write(world, discard, can_mark):
+    saver, _, recovering, swap = await save_under_a_held_swap(world, discard=discard)
+    if not can_mark:
+        world.bucket.inject("slow_down", "PUT", client="operator", when=is_spare)
+    world.bucket.heal(swap)
+    await recovering
+    await saver.db.put("later", 1)
+    assert set(await joined_records(world)) == {"first", "saved", "later"}
+
+
+@pytest.mark.parametrize("to", [HOME, NEW])
+@virtual
+async def test_a_recovery_to_a_named_place_keeps_the_write_at_its_second_try(world, to):
+    _, operator, recovering, swap = await save_under_a_held_swap(world, to)
+    world.bucket.heal(swap)
+    with pytest.raises(Conflict, match="again"):
+        await recovering
+    await recover_to(operator, to)
+    assert set(await records((await start_at(world, "c", to)).db)) == {"first", "saved"}
+
+
+@pytest.mark.parametrize("errand", ["put", "gc", "move"])
+@virtual
+async def test_nothing_builds_on_a_killed_recovery_that_lacks_the_write(world, errand):
+    _, operator, recovering, swap = await save_under_a_held_swap(world)
+    await kill_after_its_swap(world, operator, recovering, swap)
+    db = (reader := await world.start("reader", follow=False)).db
+    errands = {"put": lambda: db.put("unsaved", 1), "gc": lambda: db.gc(keep_history=0), "move": lambda: db.move(NEW)}
+    with pytest.raises(Unavailable, match="bucketlog recover"):
+        await reader.run(errands[errand]())
+    with pytest.raises(Diverged, match="Nothing was recovered"):
+        await recover_to(reader, None)
+    await recover_to(await world.start("operator", follow=False), None)
+    assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_a_writer_that_cannot_store_the_end_mark_does_not_go_on(world):
+    saver, operator, recovering, swap = await save_under_a_held_swap(world)
+    await kill_after_its_swap(world, operator, recovering, swap)
+    old = {key for key in world.bucket.objects if is_spare(key)}
+    world.bucket.inject("slow_down", "PUT", when=old.__contains__)
+    with pytest.raises(Unavailable):
+        await (await world.start("new", follow=False)).db.put("unsaved", 1)
+    world.bucket.heal()
+    await recover_to(saver, None)
+    assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_recover_finishes_what_a_killed_recovery_left(world):
+    _, operator, recovering, swap = await save_under_a_held_swap(world)
+    await kill_after_its_swap(world, operator, recovering, swap)
+    await recover_to(await world.start("operator", follow=False), None)
+    assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_a_spare_that_comes_after_a_finished_recovery_does_not_stop_the_store(world):
+    (writer, operator), _ = await in_step(world, "writer", "operator")
+    spare = world.bucket.inject("hold", "PUT", client="writer", when=is_spare)
+    writing = writer.spawn(writer.db.put("unsaved", 1))
+    await spare.reached()
+    world.bucket.delete("head")
+    world.bucket.inject("slow_down", "PUT", client="operator", when=is_spare)
+    await recover_to(operator, None, timeout=2)
+    world.bucket.heal()
+    with pytest.raises(OutcomeUnknown):
+        await writing
+    await operator.db.put("later", 1)
+    assert set(await joined_records(world)) == {"first", "later"}
+
+
+@pytest.mark.parametrize("remains", ["spare", "old version"])
+@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("held", ["snapshot", "first PUT of head", "last PUT of head"])
+@virtual
+async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains):
+    with World() as world:
+        world.bucket.is_versioned = remains == "old version"
+        (saver, operator), head = await in_step(world, "saver", "operator")
+        await asyncio.sleep(5)
+        world.bucket.delete("head")
+        place = world.bucket.place(to or HOME) if held == "snapshot" else world.bucket
+        is_held = {
+            "snapshot": lambda key: "/parts/" in key,
+            "first PUT of head": lambda key: key == "head",
+            "last PUT of head": lambda key: key == "head" and (to == NEW or world.bucket.read("head") is not None),
+        }
+        fault = place.inject("hold", "PUT", client="operator", when=is_held[held])
+        recovering = asyncio.ensure_future(recover_to(operator, to))
+        await fault.reached()
+        world.bucket.write("head", head)
+        if remains == "old version":
+            world.bucket.inject("hang", "PUT", client="saver", when=is_spare)
+        await saver.run(saver.db.put("saved", 1))
+        await asyncio.sleep(1)
+        saver.crash()
+        world.bucket.delete("head")
+        place.heal(fault)
+        with pytest.raises((Conflict, OutcomeUnknown)):
+            await recovering
+        await recover_to(operator, to)
+        assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first", "saved"}
