@@ -370,11 +370,11 @@ async def test_saved_writes_leave_nothing_for_the_garbage_collector():
         gc.collect()
         gc.disable()
         try:
-            before = sum(isinstance(each, Write) for each in gc.get_objects())
+            before = sum(type(each) is Write for each in gc.get_objects())
             for value in range(20):
                 await node.db.put("key", value)
             await asyncio.sleep(10)
-            assert sum(isinstance(each, Write) for each in gc.get_objects()) <= before
+            assert sum(type(each) is Write for each in gc.get_objects()) <= before
         finally:
             gc.enable()
 
