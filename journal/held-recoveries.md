@@ -44,5 +44,18 @@ later spares and old versions again. If it is killed between its two PUTs, `head
 - **A store that is told not to wait, on a server like MinIO.** The swap lands whatever it names, and the writer touches nothing
   but `head` before it reports. So neither can learn of the other. The guarantees list this as an assumption.
 - A write that turns the wait off during such a hold, and those after it, take no name that the mark could meet.
-- Release 0.2.3 does not check the mark. If it writes between the swap and the mark, `recover` fails with `Diverged`.
+- Release 0.2.3 does not check the mark. If it writes between the swap and the mark, `recover` fails with `Diverged`. This and the
+  one before lose saved writes, and are open as [spares-13](bug-spares-13-writes-that-pass-the-end-mark.md).
 - A checkout that reads the overtaken round has diverged, like one that reads a rival round. It refuses to recover without the write.
+
+## What a tester found
+
+The tester was a model. Disaster seeds 72 and 74 failed with "two live stores" on a simulated MinIO, and the witness was wrong. A
+late swap had made a rival round, and a writer rightly stopped the store. The witness took the rival for the log, and the stop
+notice for a second store. It now leaves a rival out of the log, and fails a seed that builds on one. The operator then recovers
+with `--discard`, as the manual says.
+
+Nine older tests had faults that the notice now took in place of the swap. Three now strike at both. The other six need only a
+recovery that has uploaded its snapshot and never lands, which they still get.
+
+A recovery after one that was killed kept that one's notice, and reported it as the `head` that it had replaced. It no longer does.

@@ -12,9 +12,9 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-async def fail_to_recover(world, node):
+async def fail_to_recover(world, node, at="notice"):
     await asyncio.sleep(5)
-    world.bucket.inject("internal", "PUT", "head")
+    world.bucket.inject("internal", "PUT", "head", when=lambda _: at == "notice" or "head" in world.bucket.objects)
     with pytest.raises(OutcomeUnknown):
         await recover_to(node, None, timeout=3)
     world.bucket.heal()
@@ -22,8 +22,9 @@ async def fail_to_recover(world, node):
 
 @pytest.mark.parametrize("lead, deletes", [(1, False), (1, True), (60, False)])
 @pytest.mark.parametrize("loss", ["head", "everything", "rollback"])
+@pytest.mark.parametrize("at", ["notice", "swap"])
 @virtual
-async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(loss, lead, deletes):
+async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(at, loss, lead, deletes):
     with World(tuning=ON_REQUEST) as world:
         a, behind = await idle(world, "a", "behind")
         earlier = dict(world.bucket.objects)
@@ -36,7 +37,7 @@ async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_bloc
             world.bucket.delete("head")
         else:
             world.bucket.objects = earlier if loss == "rollback" else {}
-        await fail_to_recover(world, behind)
+        await fail_to_recover(world, behind, at)
         await recover_to(a, None)
         assert await joined_records(world) == expected
 

@@ -208,3 +208,8 @@ def test_a_simulated_store_that_waits_keeps_its_promises_through_a_disaster(seed
 @pytest.mark.parametrize("seed", [1, 2, 4])
 def test_a_simulated_store_keeps_its_promises_when_a_swap_makes_head_again(seed):
     assert simulate(seed, is_like_minio=True, loses_bucket=True, relocates=False).violations == []
+
+
+@pytest.mark.parametrize("seed", [72, 74])
+def test_a_simulated_store_keeps_its_promises_when_a_swap_makes_a_rival_round(seed):
+    assert simulate(seed, is_like_minio=True, loses_bucket=True, relocates=False).violations == []

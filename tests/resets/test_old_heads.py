@@ -9,10 +9,11 @@ from minio_server import s3_client
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
 import bucketlog
-from bucketlog import Unavailable
+from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Unknown
 from bucketlog.bucket.versions import read_versions
+from bucketlog.protocol.places import RECOVERING_NOTICE
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -43,6 +44,24 @@ async def test_a_write_outlives_head_and_a_writer_that_is_killed_at_once(world, 
         world.bucket.delete("head") if disaster == "deleted" else world.bucket.write("head", b"overwritten")
     await recover_to(b, to)
     assert list(await records((await start_at(world, "c", to or HOME)).db)) == ["first", "last"]
+
+
+@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("is_notice_lost", [False, True])
+@virtual
+async def test_a_write_outlives_a_recovery_that_ends_between_its_notice_and_its_swap(world, is_notice_lost, to):
+    b = await save_with_no_spare(world)
+    c = world.machine("b").clone("c").new_node()
+    world.bucket.delete("head")
+    swap = world.bucket.inject("internal", "PUT", "head", skip=1)
+    with pytest.raises(OutcomeUnknown):
+        await recover_to(b, None, timeout=3)
+    world.bucket.heal(swap)
+    assert world.bucket.read("head").startswith(RECOVERING_NOTICE)
+    if is_notice_lost:
+        world.bucket.delete("head")
+    assert (await recover_to(c, to)).replaced_head is None
+    assert list(await records((await start_at(world, "d", to or HOME)).db)) == ["first", "last"]
 
 
 @pytest.mark.parametrize(

@@ -110,9 +110,11 @@ async def test_a_recovery_keeps_the_history_setting(loss, set_by):
         assert head_of(world).index.history_s == year_s
 
 
+@pytest.mark.parametrize("raced", ["notice", "swap"])
 @virtual
-async def test_a_recovery_that_loses_a_race_deletes_its_snapshot():
+async def test_a_recovery_that_loses_a_race_deletes_its_snapshot(raced):
     with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_behind_proxy = raced == "swap"  # a store that waits stores no notice
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
         await fill(a.db, 3)
         await b.db.sync()
@@ -170,15 +172,19 @@ def blind(client):
 
 
 @pytest.mark.parametrize("fault", ["lost_reply", "resent", "internal", "late_write"])
+@pytest.mark.parametrize("struck", ["notice", "swap of the notice", "swap of nothing"])
 @virtual
-async def test_two_recoveries_in_doubt_make_one_lineage(fault):
+async def test_two_recoveries_in_doubt_make_one_lineage(fault, struck):
     with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_behind_proxy = struck == "swap of nothing"  # a store that waits stores no notice
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
         await fill(a.db, 3)
         await b.db.sync()
         world.bucket.delete("head")
-        world.bucket.inject(fault, "PUT", "head", count=2, seconds=0.2)
+        skip = 2 * (struck == "swap of the notice")
+        doubt = world.bucket.inject(fault, "PUT", "head", count=2, seconds=0.2, skip=skip)
         results = await asyncio.gather(recover(a), recover(b), return_exceptions=True)
+        assert doubt.fired
         [won] = [result for result in results if not isinstance(result, Conflict)]
         assert head_of(world).position.lineage.hex() == won.lineage
         assert len(await records(a.db)) == len(await records(b.db)) == 3

@@ -41,6 +41,7 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.places import (
+    RECOVERING_NOTICE,
     STOP_NOTICE,
     Home,
     backup_head,
@@ -730,7 +731,7 @@ class _Recovery:
 
         It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
         """
-        if found.body in (b"", backup_head(self._checkout.store_id)):
+        if found.body in (b"", backup_head(self._checkout.store_id)) or found.body.startswith(RECOVERING_NOTICE):
             return None
         key = names.new_object("heads", self._held, self._checkout.env.random)
         await client.create(key, found.body)

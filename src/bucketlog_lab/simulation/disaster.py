@@ -46,8 +46,9 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     await asyncio.sleep(rng.uniform(0, 5))
     while stage.is_bucket_lost:  # until the witness sees the new head
         node = operator.machine.new_node()
-        # An upload that lands after a rollback may hold commits to which nothing leads any more.
-        await ends(node, node.spawn(_recover(fleet, operator, node, discard=is_rolled_back)))
+        # An upload that lands after a rollback may hold commits to which nothing leads any more. So may a rival round.
+        discard = is_rolled_back or bool(stage.reached["rival stopped"])
+        await ends(node, node.spawn(_recover(fleet, operator, node, discard=discard)))
         await asyncio.sleep(1)
     stage.events.append(Troubled(began=lost_at, at=true_time()))
 

@@ -115,7 +115,7 @@ class Plan:
     relocates: bool = False  # the store is backed up and moved
     waits_for_spares: bool = False
     is_versioned: bool = False
-    is_like_minio: bool = False  # the witness knows no rival rounds, so a seed that makes one fails
+    is_like_minio: bool = False  # a seed fails if a rival round is read, or rightly wins
     errands: int = 8  # of the operator who does that, roughly
     timeouts_s: Sequence[float] = (2.0, 5.0, 10.0, 30.0)  # each process draws one
     stalenesses_s: Sequence[float | None] = (0, 0, 2.0, 5.0, None)

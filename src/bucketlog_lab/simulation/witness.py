@@ -17,7 +17,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
-from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, forward_in, handover_in
+from bucketlog.protocol.places import RECOVERING_NOTICE, STOP_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -39,6 +39,7 @@ class Witness:
         self._backed_up: dict[str, set[str]] = {}  # what each backup needs
         self._forwards: dict[str, Forward | None] = {}  # the last at each place, until it opens again
         self._head: Head | None = None
+        self._has_rival = False  # `head` holds a second round of one number, which only MinIO accepts
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
@@ -62,6 +63,8 @@ class Witness:
         if not self._is_next_head(place, body):
             return
         before, head = self._head, HeadBytes(body).whole()
+        if self._is_rival(head):
+            return
         self._head, self._stage.round = head, head.position.round
         self._stage.is_turn = bool(head.combining.guest)
         if before is None:
@@ -83,6 +86,17 @@ class Witness:
         else:
             self._record_commits(head, frame)
 
+    def _is_rival(self, head: Head) -> bool:
+        """It is left out of the log, so the checker objects if its writes are called saved, or are read."""
+        stage, last = self._stage, self._head
+        is_rival = bool(
+            self._bucket.is_like_minio and stage.is_bucket_lost and last and head.position.round <= last.position.round
+        )
+        if self._has_rival and not _is_recovery(head.encode()):
+            stage.fail("built on a rival", f"round {head.position.round} follows a round that had lost")
+        self._has_rival = is_rival
+        return is_rival
+
     def _is_next_head(self, place: VirtualBucket, body: bytes) -> bool:
         """False for a backup's and a closed place's. At most one place may take rounds."""
         stage, kind, is_open = self._stage, kind_of(body), self._closed_at is None
@@ -96,6 +110,8 @@ class Witness:
                 stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
         elif body.startswith(RECOVERING_NOTICE) and stage.is_bucket_lost:
             stage.reached["recovery's notice"] += 1
+        elif body.startswith(STOP_NOTICE) and self._has_rival:
+            stage.reached["rival stopped"] += 1
         elif kind == Kind.BACKUP and place is not self._bucket:
             self._backed_up[place.url] = set()
             if len(body) > ENVELOPE_BYTES:
