@@ -142,6 +142,23 @@ def test_an_outage_costs_no_job_that_begins_to_keep_the_gil_once_its_lease_has_l
     finish(cli, teammate, may_lapse=True)
 
 
+def test_an_outage_lets_no_retry_start_beside_a_cancelled_thread_that_then_keeps_the_gil(cli, teammate, store, url):
+    start(cli, teammate, after="go")
+    teammate.jobs.cancel("one")
+    until(lambda: outcomes(teammate.jobs.show("one")) == ["cancelled"])
+    teammate.jobs.retry("one")
+    watch(cli)
+    await_renewals(store, url, 2)
+    store.set_faults([Fault("outage")])
+    time.sleep(TTL_S + 2)  # for the lapse, and the tick that tells the loop of it
+    (cli.folder / "go").touch()
+    until((cli.folder / "one").exists)
+    store.clear_faults()
+    assert teammate.jobs.wait("one", 20).state == "pending"  # a takeover would have come by then
+    (cli.folder / "gate").write_text("x")
+    until(lambda: outcomes(teammate.jobs.show("one")) != ["cancelled"])
+
+
 def test_a_runner_that_can_renew_but_not_read_the_log_loses_its_job(cli, teammate, store, url):
     start(cli, teammate, before=["env", "AWS_ACCESS_KEY_ID=runner"])
     await_renewals(store, url, 2)

@@ -64,7 +64,11 @@ class StragglerMark:
                 await self._lease.abandon()
 
     async def _keep(self) -> None:
-        while self._lease and not self._is_broken:
-            await self._lease.lost()
-            if not await self.take():
-                await Retry(self._checkout.env).pause(_LONGEST_PAUSE_S, _LONGEST_PAUSE_S)
+        while (lease := self._lease) and not self._is_broken:
+            lease.is_awaited = True  # the code may keep the GIL before this can replace it
+            try:
+                await lease.lost()
+                while not await self.take() and self._lease is lease and not self._is_broken:
+                    await Retry(self._checkout.env).pause(_LONGEST_PAUSE_S, _LONGEST_PAUSE_S)
+            finally:
+                lease.stop_awaiting()

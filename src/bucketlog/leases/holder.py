@@ -126,6 +126,10 @@ class HeldLease:
         if self._delegate and self.is_lost and not self.is_awaited:
             self._delegate.withdraw()
 
+    def stop_awaiting(self) -> None:
+        self.is_awaited = False
+        self.withdraw_unless_awaited()
+
     def after_lapse(self) -> LapsedHeartbeat | None:
         """None unless it has lapsed, and its heartbeat goes on. Safe from any thread."""
         if not (self._delegate and self.is_lost) or self._delegate.is_withdrawn:
@@ -351,13 +355,13 @@ class Tenure:
 
     def resume(self, lease: HeldLease) -> None:
         former, self.lease, lease.is_awaited = self.lease, lease, not self.has_ended
-        _stop_awaiting(former)
+        former.stop_awaiting()
         self.changed.notify()
         self.on_change()
 
     def end(self, reason: str) -> None:
         self._ended_by = self._ended_by or reason
-        _stop_awaiting(self.lease)
+        self.lease.stop_awaiting()
         self.changed.notify()
         self.on_change()
 
@@ -367,11 +371,6 @@ class Tenure:
                 return False
             await asyncio.sleep(_SUSPENDED_LOOK_S)
         return not self.has_ended and self.generation != generation
-
-
-def _stop_awaiting(lease: HeldLease) -> None:
-    lease.is_awaited = False
-    lease.withdraw_unless_awaited()
 
 
 async def commit_and_settle(
