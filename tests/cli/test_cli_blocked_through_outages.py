@@ -174,9 +174,13 @@ def test_the_first_job_to_go_on_after_an_outage_may_block_the_loop_at_no_cost_to
     assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in ids] == [["done"]] * len(ids)
 
 
-@pytest.mark.parametrize("how", ["call", "command", "call with a renewer that is cut off"])
+@pytest.mark.parametrize(
+    ("how", "server"),
+    [(how, server) for how in ("call", "command") for server in ("S3", "MinIO")]
+    + [("call with a renewer that is cut off", "MinIO")],
+)
 @pytest.mark.parametrize("ending", ["takeover", "cancel"])
-def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teammate, store, how, ending):
+def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teammate, store, how, server, ending):
     start_blocked(cli, teammate, store, how)
     store.set_faults([Fault("outage", client="runner")])
     if ending == "takeover":
@@ -187,7 +191,7 @@ def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teamm
         teammate.jobs.cancel("blocker")
         time.sleep(TTL_S + 1)
     (cli.folder / "write").touch()
-    store.set_faults([Fault("match_missing")])  # as MinIO does, so a renewal makes a deleted heartbeat anew
+    store.set_faults([Fault("match_missing")] if server == "MinIO" else [])  # there a renewal undoes a deletion
     until((cli.folder / "refused").exists)
     assert not teammate.get("n").exists
 
