@@ -353,6 +353,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-15](bug-fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | fixed |
 | [fences-16](bug-fences-16-holders-file-cannot-be-written.md) | a full `/dev/shm` ends a process's leases, and fails its jobs | fixed |
 | [fences-17](bug-fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | fixed |
+| [fences-18](bug-fences-18-orphan-after-a-forgotten-loss.md) | a lost block's orphan with no variables can write once the loss is forgotten | open |
+| [fences-19](bug-fences-19-exec-forgets-losses.md) | a holder that calls `exec` and takes a lease frees its unlabelled programs | open |
+| [fences-20](bug-fences-20-loop-blocked-past-a-jobs-end.md) | a write on a loop that is blocked from a job's end until its deadline waits two minutes | open |
 | [final-01](bug-final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](bug-final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](bug-final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
@@ -647,4 +650,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [alias-03](bug-alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |
 | [renewer-01](bug-renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
 | [renewer-02](bug-renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
+| [renewer-03](bug-renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
+| [renewer-04](bug-renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | open |
 | [tail-02](bug-tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |

@@ -17,7 +17,8 @@ behind its holder's back then saved the write, so the holder keeps that second i
 
 Cost: The task above takes 48 s, since it waits about a second for each job.
 
-Limit: A loop that stays blocked until the lease's deadline leaves the log unable to tell. A later write then waits two minutes, and is refused.
+Limit: A loop that stays blocked until the lease's deadline leaves the log unable to tell. A later write then waits two minutes, and is refused
+([fences-20](bug-fences-20-loop-blocked-past-a-jobs-end.md)).
 
 Test: `test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_commit` and
 `test_a_write_that_one_release_refuses_does_not_wait_for_another_that_it_blocks` in `tests/leases/test_unlabelled_programs.py`.

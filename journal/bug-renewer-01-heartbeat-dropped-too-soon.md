@@ -19,7 +19,7 @@ Fix: The heartbeat goes on until the lease has been replaced, or its work has en
 - While the loop is running, writes still wait for its new lease. Otherwise they would give up 5 s after a revocation, though
   the job may yet be regained.
 
-Limit: The lock `code of job ID` is still dropped once the loop has heard of its lapse.
+The lock `code of job ID` had the same fault, which is [renewer-03](bug-renewer-03-mark-dropped-after-a-lapse.md).
 
 Test: `test_an_outage_costs_no_job_that_begins_to_keep_the_gil_once_its_lease_has_lapsed` and the next two, in
 `tests/cli/test_cli_renewer.py`. For async jobs, `tests/cli/test_cli_blocked_through_outages.py`.
