@@ -266,4 +266,6 @@ def _is_recovery(body: bytes) -> bool:
 def _folder(key: str) -> str:
     if key == names.BELL:
         return "bell"
+    if note := names.LINEAGE_NOTE.fullmatch(key):
+        return note[1]
     return key.split("/")[-2 if key.startswith(names.LINEAGES) else 0]
