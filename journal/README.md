@@ -651,5 +651,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [renewer-01](bug-renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
 | [renewer-02](bug-renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
 | [renewer-03](bug-renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
-| [renewer-04](bug-renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | open |
+| [renewer-04](bug-renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
 | [tail-02](bug-tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |

@@ -1,6 +1,6 @@
 # renewer-04: a callable is timed out for a neighbour that kept the GIL
 
-State: open
+State: fixed
 
 Found by: a tester, a model, when the test of [standin-04](bug-standin-04-neighbour-failed-as-timeout.md) failed once on a busy machine.
 
@@ -8,8 +8,8 @@ Showed: One callable kept the GIL for 22 s, at a TTL of 4 s. Another, with a tim
 timed out as soon as that ended. Under 0.2.3 it was done.
 
 Cause: Only time under a lease counts to a timeout. The lease used to lapse while the GIL was kept, and the
-[renewer](renewer.md) now keeps it. Standin-04's test passes only if its job returns before the loop looks, so it can fail.
+[renewer](renewer.md) now keeps it. Standin-04's test passed only if its job returned before the loop looked.
 
-Not tried: Waiting in short steps in `Attempt._keep_leased`, and counting at most a TTL for each. That would give a callable what it had.
+Fix: The runner waits for a timeout in steps of half a TTL, and counts at most a TTL for each, as much as a lapsing lease used to.
 
-Test: `test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_kept_the_gil` in `tests/known_issues/test_open_timeouts.py`.
+Test: `test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_kept_the_gil` in `tests/cli/test_cli_neighbours_timeouts.py`.

@@ -297,9 +297,11 @@ class LiveAttempt:
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, self._ending.run_clock.time_at(env.now())
             self._note_call(lease, left_s)
-            await _race(lease.lost(), running, timeout_s=left_s)
+            # A step that takes over a TTL was held up, perhaps by a neighbour that kept the GIL from this job too.
+            longest_s = self._runner.ttl_s if left_s < math.inf else math.inf
+            await _race(lease.lost(), running, timeout_s=min(left_s, longest_s / 2))
             held_until = min(env.now(), lease.deadline.at) if lease.is_lost else env.now()
-            left_s -= self._ending.run_clock.time_at(held_until) - began_at
+            left_s -= min(longest_s, self._ending.run_clock.time_at(held_until) - began_at)
             if running.done():
                 return
             if left_s <= 0:

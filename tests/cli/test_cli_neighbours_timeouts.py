@@ -1,9 +1,8 @@
-"""An open bug of callables that share a runner with one that keeps the GIL."""
+"""The timeouts of callables that share a runner with one that keeps the GIL."""
 
 import sys
 
 import pytest
-from open_bugs import expect, open_bug
 
 RUNNER = """
 import ctypes, threading, time
@@ -29,9 +28,7 @@ with bucketlog.open() as db:
 """
 
 
-@open_bug("renewer-04")
 @pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
 def test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_kept_the_gil(cli):
     printed, errors = cli.start(command=[sys.executable, "-c", RUNNER]).communicate(timeout=200)
-    assert printed in (b"done\n", b"failed\n"), errors
-    expect(printed == b"done\n", "it was timed out")
+    assert printed == b"done\n", errors
