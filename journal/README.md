@@ -87,7 +87,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Benchmarks for scale](benchmarks-for-scale.md) | How a store is aged and 10,000 checkouts are modelled, and what binds them | |
 | [Many machines](many-machines.md) | What limits each workload | |
-| [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.2.3 did to speed and the bill | |
+| [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
 
 ## Bugs
 

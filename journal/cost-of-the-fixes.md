@@ -161,3 +161,53 @@ by 1 ms. Each has a run inside that range, so three runs do not settle them.
 
 Not measured for 0.2.3: the full fleet, bursts, a fleet on the other server, a bucket that keeps versions, other commands, imports,
 recoveries, and changes after 48b8c70.
+
+## 0.3.0's fixes against 0.2.3
+
+Builds of 0.3.0 ran in turn with d2eef10, on fresh 32-core AMD EPYC machines that shared their hosts. Every run passed its checks. Each
+store was new, and so did not [wait for spares](waiting-for-spares.md). Cells are medians, with ranges.
+
+    bucketlog-lab bench everyday --checkouts 500 --link-share 0.25 --seconds 60 --profile s3
+    bucketlog-lab bench lone --seconds 10 --peers --profile s3
+    bucketlog-lab bench jobs --checkouts 20 --concurrency 4 --jobs 500 --lead-in-s 3 --give-up-s 30 --profile s3
+    bucketlog-lab bench burst --all-near --give-up-s 60 --profile s3
+    bucketlog-lab bench sustained --writers 350 --all-near --seconds 10 --profile s3
+    bucketlog-lab bench shell --repeats 3 --only job put --profile s3
+
+| Figure | d2eef10 | 0.3.0 |
+|---|---|---|
+| *3e041ba, seed 1, three runs* | | |
+| `everyday`: visible p99, ms | 559 (556 to 605) | 567 (560 to 583) |
+| Its saved p99, ms | 531 (503 to 559) | 548 (546 to 555) |
+| Its bill for a month, $ | 1,079 (1,073 to 1,085) | 1,069 (1,064 to 1,075) |
+| `lone`: saved p50, ms | 69 (68 to 70) | 64 (64 to 68) |
+| `jobs`: all 500 done, s | 3.40 (3.36 to 3.48) | **3.53** (3.46 to 3.69) |
+| `burst`: all saved, s | 5.6 (5.3 to 6.4) | 6.4 (4.9 to 6.9) |
+| *daa0650, seed 2, three runs, on a crowded host* | | |
+| `burst`: all saved, s | 9.3 (8.7 to 12.1) | 9.5 (5.7 to 17.6) |
+| `sustained`: commits a second | 1,122 (977 to 1,196) | 964 (785 to 1,127) |
+| `shell`: a job near the bucket, s | 1.39 (1.35 to 1.89) | 1.36 (1.30 to 1.55) |
+| The same at 200 ms | 4.54 (4.43 to 4.84) | 4.79 (4.43 to 5.24) |
+| *4bfff44, seed 3, four runs* | | |
+| `burst`: all saved, s | 5.0 (4.8 to 10.2) | 6.2 (4.5 to 6.5) |
+| Its visible p99, s | 2.0 (1.8 to 5.1) | 2.8 (2.0 to 2.9) |
+| `sustained`: commits a second | 1,170 (1,143 to 1,201) | 1,180 (1,138 to 1,192) |
+
+The second set settles little: its processors waited up to 516 s for the host's, and the slowest runs were those that waited most.
+So did the one run of 10.2 s in the third.
+
+The everyday job shows no clear change. Trivial jobs take about 4% longer. **Bursts may be slower:** the median is higher in all three
+sets, though the ranges overlap. Three more runs on the development machine, with one lab driving both products, gave 6.5 s
+(5.5 to 6.6) for d2eef10 and 5.9 s (5.9 to 6.0) for 89d5e39. Without [tail-01](bug-tail-01-far-writer-loses-before-it-posts.md)'s change they gave 5.9 s (5.5 to 6.2), so that is not a cause.
+A burst is bound by CPU, and a write has gained some:
+
+| Fix | Its own cost, on a busy machine |
+|---|---|
+| [Writes of stopped loops](stopped-loops.md) | About 45 µs for each commit, and one more module to load at a process's first |
+| [Fencing](failing-safe.md) | About 22 µs for each write, to look for holders above the process |
+| [The renewer](renewer.md) | 15 to 17 MB for a runner. Its first job starts after 563 ms, against 507. |
+| loops-10 | A task for a full thread pool takes 211 µs of CPU, against 7, in one run |
+
+An existing store on Amazon S3 also waits for spares until it is told not to, which was timed only in the simulation.
+
+Not measured: the full fleet's `everyday`, the `harsh` profile, and other servers.

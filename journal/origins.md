@@ -42,6 +42,8 @@ drop the inference. So before writing it, we took each kind out, and ran the 703
 | The same, with no origins, as in every store of an earlier release | 10 more fail than with the inference. Some no longer refuse where they must. |
 | Comparing rounds by their dates | 4 tests fail. |
 
+The first of those is kept as [a patch](origins-in-place-of-inference.patch) to commit 44100b9.
+
 The wrong guess was that most of the inference is about lineages. Much is about a rollback, after which two histories share
 one lineage, and no origin can tell them apart. The rest must stay for as long as a bucket can hold an earlier release's
 remains. Nor is the evidence all there before the plan: whether a snapshot leads on is learnt by restoring it, and comparing
