@@ -1,7 +1,7 @@
 # What the bug fixes cost
 
 With 500 checkouts, the main job is no slower for 0.2.0's bug fixes. One cost showed: on servers other than Amazon S3, a
-commit after a second's quiet waits about 20 ms longer, for [one more read](bug-loss-59-replication-turned-on.md).
+commit after a second's quiet waits about 20 ms longer, for [one more read](bugs/loss-59-replication-turned-on.md).
 
 0.2.1 stores a [spare](../docs/format.md#spares) of each round. On a server that is treated as Amazon S3, the main job is
 no slower for that, and its bill is 4% higher. On other servers a write waits for the spare, so **a lone writer waits twice
@@ -152,7 +152,7 @@ ended with this line, whose figures are medians of five:
 | The same with 40 ms | 544 (519 to 599) | 552 (543 to 610) |
 | The same with 200 ms | 1,180 (1,110 to 1,209) | 1,072 (1,066 to 1,108) |
 
-The job's five puts each make [one more GET](bug-ci-02-conflict-with-an-earlier-rewind.md). The job lost 0.32 s at 40 ms
+The job's five puts each make [one more GET](bugs/ci-02-conflict-with-an-earlier-rewind.md). The job lost 0.32 s at 40 ms
 and 0.90 s at 200 ms, which is about five such requests, though that fix was not timed alone. Near the bucket the noise is larger
 than that cost.
 
@@ -198,7 +198,7 @@ So did the one run of 10.2 s in the third.
 
 The everyday job shows no clear change. Trivial jobs take about 4% longer. **Bursts may be slower:** the median is higher in all three
 sets, though the ranges overlap. Three more runs on the development machine, with one lab driving both products, gave 6.5 s
-(5.5 to 6.6) for d2eef10 and 5.9 s (5.9 to 6.0) for 89d5e39. Without [tail-01](bug-tail-01-far-writer-loses-before-it-posts.md)'s change they gave 5.9 s (5.5 to 6.2), so that is not a cause.
+(5.5 to 6.6) for d2eef10 and 5.9 s (5.9 to 6.0) for 89d5e39. Without [tail-01](bugs/tail-01-far-writer-loses-before-it-posts.md)'s change they gave 5.9 s (5.5 to 6.2), so that is not a cause.
 A burst is bound by CPU, and a write has gained some:
 
 | Fix | Its own cost, on a busy machine |

@@ -4,8 +4,8 @@
 
 A store knew its URL, the endpoint at which it was made, and the date of one object. Any other endpoint with that date
 took writes. A clone of the server's disk keeps dates, so it granted leases beside the original
-([loss-60](bug-loss-60-cloned-server.md)), and an older clone marked sound checkouts as diverged
-([local-01](bug-local-01-refused-join-marks-a-sound-checkout.md)). A first fix tested a new endpoint against the last
+([loss-60](bugs/loss-60-cloned-server.md)), and an older clone marked sound checkouts as diverged
+([local-01](bugs/local-01-refused-join-marks-a-sound-checkout.md)). A first fix tested a new endpoint against the last
 one, but went on whenever it had nobody to ask. Both inferred what the operator knows: which names lead to the server.
 
 ## Where the list is

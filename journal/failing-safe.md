@@ -62,7 +62,7 @@ and systems other than Linux, which have only the variable. A dead holder's file
 - **A write may now meet a release that its own caller blocks,** as when a task calls `subprocess.run` while another
   leaves a block. After a second the write asks the log: before the deadline, in one lineage, only the holder removes a
   grant. A runner also closes the grant of a cancelled job, so a job's end needed
-  [more](bug-fences-13-write-that-blocks-a-jobs-end.md).
+  [more](bugs/fences-13-write-that-blocks-a-jobs-end.md).
 - **A label can be wrong, where a missing one is safe.** A `submit` that was looked up before the first lease started its
   worker with the label of whichever block came first, and another block's work then passed its lost lease. `Process.start`
   now knows a pool's worker by its target.

@@ -1,7 +1,7 @@
 # Held recoveries
 
 **Problem.** A recovery's swap is held up. Meanwhile `head` is put back, takes a saved write, and is lost again. The swap names
-an absence, so it lands, and the write is left out ([spares-12](bug-spares-12-write-under-a-held-recovery.md)). A tester, a
+an absence, so it lands, and the write is left out ([spares-12](bugs/spares-12-write-under-a-held-recovery.md)). A tester, a
 model, found it. Of 42 simulated cases of it and its neighbours, 18 of the 24 in a store that waits failed, and all 18 in one
 that does not, before its own fix. None does now.
 
@@ -45,7 +45,7 @@ later spares and old versions again. If it is killed between its two PUTs, `head
   but `head` before it reports. So neither can learn of the other. The guarantees list this as an assumption.
 - A write that turns the wait off during such a hold, and those after it, take no name that the mark could meet.
 - Release 0.2.3 does not check the mark. If it writes between the swap and the mark, `recover` fails with `Diverged`. This and the
-  one before lose saved writes, and are open as [spares-13](bug-spares-13-writes-that-pass-the-end-mark.md).
+  one before lose saved writes, and are open as [spares-13](bugs/spares-13-writes-that-pass-the-end-mark.md).
 - A checkout that reads the overtaken round has diverged, like one that reads a rival round. It refuses to recover without the write.
 
 ## What a tester found

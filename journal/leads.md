@@ -4,7 +4,7 @@ The bugs were listed against c3467f6. The fixes were made on b1c2b94, which hold
 since its own history was lost. So older entries cite commits that this repository lacks. Its new write path was kept because a
 tester, a model, recorded 190,003 calls under 818 faults on it, and found no write lost or landed twice, and no wrong answer.
 
-A lead is a suspicion with no script. One that was reproduced has a [file of its own](README.md#bugs).
+A lead is a suspicion with no script. One that was reproduced has a [file of its own](bugs/README.md).
 
 | Lead | Suspected | What was tried |
 |---|---|---|
@@ -14,9 +14,9 @@ A lead is a suspicion with no script. One that was reproduced has a [file of its
 | lead-11 | After a recovery, backups to the usual place fail | A new prefix is still needed, as the manual says. |
 | lead-13, lead-22 | An upload before the lease is regained; a signal under `lock` | Reproduced as runners-06 and runners-04. The rest of each is untried. |
 | lead-16 | Calls overrun their timeout under faults | Seen again, up to 1.9 times, in a far checkout's `transact`. Not traced. |
-| lead-10 | Joined CSV files swap columns; a schedule's `args` round a long decimal | The first is [fixed](bug-lead-10-joined-csv-swaps-columns.md). The second happens, as TOML defines: its floats have 64 bits. `apply` prints what it stores. |
+| lead-10 | Joined CSV files swap columns; a schedule's `args` round a long decimal | The first is [fixed](bugs/lead-10-joined-csv-swaps-columns.md). The second happens, as TOML defines: its floats have 64 bits. `apply` prints what it stores. |
 | lead-14 | A million-key commit starves beside 32 writers | One run on three cores, at S3's latency: saved whole in 9.7 s. No other write failed, and the slowest took 3.5 s. |
-| lead-15 | A folder that is not UTF-8; Ctrl-C in an import; SIGTERM in an outage | All real: [lead-15](bug-lead-15-folder-name-not-utf-8.md), [lead-30](bug-lead-30-ctrl-c-in-an-import-from-a-pipe.md) and [lead-29](bug-lead-29-runner-deaf-at-its-start.md). |
+| lead-15 | A folder that is not UTF-8; Ctrl-C in an import; SIGTERM in an outage | All real: [lead-15](bugs/lead-15-folder-name-not-utf-8.md), [lead-30](bugs/lead-30-ctrl-c-in-an-import-from-a-pipe.md) and [lead-29](bugs/lead-29-runner-deaf-at-its-start.md). |
 | lead-17 | A writer that is paused through an erasure cannot learn its verdict; an overflow is "not a number" | A `put` that was stopped at its swap for 35 s after an erasure said that it was saved. The message now names both causes. |
 | lead-18 | Work under `sudo` or `docker run`; a block's write to another store; a revert that stops partway | The write to another store was saved after the lease was lost. The manual fences only the lease's own store. Such a revert raises `Unfinished`, which a test holds. `sudo` and `docker run` were not tried. |
 | lead-19 | 0.1.0 runners beside newer ones | They cannot meet: 0.1.0 refused to join a store of format 2. |
@@ -26,8 +26,8 @@ A lead is a suspicion with no script. One that was reproduced has a [file of its
 | lead-24 | A runner exits 1 over a script that is back; `schedule list` names no zone | The runner did the job and exited 0. The zone is now named. |
 | lead-25 | Lesser faults, and contradictions in the manual | Not run. The sample unit, `git clean`, overlayfs, CPU quotas and GuardDuty's cost are each dealt with in the code or the manual. |
 
-Four more were real: [lead-26](bug-lead-26-import-revives-erased.md), [lead-27](bug-lead-27-unreadable-config.md),
-[lead-28](bug-lead-28-async-stream-after-a-fork.md) and [large-01](bug-large-01-dead-guest.md).
+Four more were real: [lead-26](bugs/lead-26-import-revives-erased.md), [lead-27](bugs/lead-27-unreadable-config.md),
+[lead-28](bugs/lead-28-async-stream-after-a-fork.md) and [large-01](bugs/large-01-dead-guest.md).
 
 Testers and developers, all models, left these, from reading the code unless it says otherwise:
 

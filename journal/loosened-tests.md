@@ -19,7 +19,7 @@ a recovery and a leap of a clock still excuse every runner.
 
 ## loose-02: `Corrupt` after a garbled reply
 
-**The tests were right to fail, and the excuse hid bugs,** such as [wrong-02](bug-wrong-02-verify-under-garbled-reads.md).
+**The tests were right to fail, and the excuse hid bugs,** such as [wrong-02](bugs/wrong-02-verify-under-garbled-reads.md).
 A garbled reply is [no evidence of damage](false-reads.md). With the excuse taken out, the simulation's first 60 seeds
 pass. Chaos `mixed` was not tried without it. The excuse for a leap of the boot clock is sound, since to a holder that
 is a pause. `outcome` is exempt from the check of progress, which is right only once history has passed the write.
@@ -29,8 +29,8 @@ Done: both excuses for `Corrupt` are gone, and `outcome` may end only in `Histor
 ## loose-03: faults that the simulation leaves out
 
 Commit b750ff2. **The test was not wrong.** It said that nothing could show two dates a month ahead to be false, but the
-log's own times can. That is [loss-58](bug-loss-58-two-dates-ahead.md). Shutting writers out of a rolled-back bucket
-hid [loss-24](bug-loss-24-recover-discards-saved-writes.md), which is fixed and has tests of its own.
+log's own times can. That is [loss-58](bugs/loss-58-two-dates-ahead.md). Shutting writers out of a rolled-back bucket
+hid [loss-24](bugs/loss-24-recover-discards-saved-writes.md), which is fixed and has tests of its own.
 
 To do: allow both dates to be ahead once loss-58 is fixed. Let writers in after a rollback, which needs a checker that
 knows two histories.
@@ -59,7 +59,7 @@ the test moved the pause. The trail has since gained verdicts, and `tests/mainte
 that case.
 
 Commit d08e288. **The test was not wrong.** It depended on chance, but what it met was
-[other-17](bug-other-17-no-snapshot-from-short-commands.md), and it was given a time that fits.
+[other-17](bugs/other-17-no-snapshot-from-short-commands.md), and it was given a time that fits.
 
 To do: slow every part again once other-17 is fixed.
 
@@ -89,10 +89,10 @@ A model that wrote none of them read each change to a test, the simulation or th
 
 | Test | What it no longer asks | Why that stays |
 |---|---|---|
-| The simulation's audit | That delayed jobs end unaided, if the bucket's date is over 20 minutes ahead and the runner has warned of it. After 600 s, its machine's date is set. | The fix of [job-28](bug-job-28-wrong-date-starts-early.md) holds them for up to an hour. `test_job_clocks.py` checks that hour. Seed 2419, which met it, ends unaided if given the hour. |
-| `test_repeated_disasters.py` | `HistoryGone` for a lost recovery's commit that is above the store's last. It must time out. | That is the limit in [recover-22](bug-recover-22-numbers-of-a-lost-recovery.md). |
+| The simulation's audit | That delayed jobs end unaided, if the bucket's date is over 20 minutes ahead and the runner has warned of it. After 600 s, its machine's date is set. | The fix of [job-28](bugs/job-28-wrong-date-starts-early.md) holds them for up to an hour. `test_job_clocks.py` checks that hour. Seed 2419, which met it, ends unaided if given the hour. |
+| `test_repeated_disasters.py` | `HistoryGone` for a lost recovery's commit that is above the store's last. It must time out. | That is the limit in [recover-22](bugs/recover-22-numbers-of-a-lost-recovery.md). |
 | The same | That `recover` asks for `--discard` only once a record was lost. A lost commit is enough. | A commit that changes no record forks the log too. |
-| `test_lease_guards.py`, a heartbeat that cannot be revoked | Closing within a TTL of the healing, if there never was a heartbeat. It has 5 s more. | Counting from an absence was [job-13](bug-job-13-deleted-heartbeat.md). With a heartbeat, the old limit holds. |
+| `test_lease_guards.py`, a heartbeat that cannot be revoked | Closing within a TTL of the healing, if there never was a heartbeat. It has 5 s more. | Counting from an absence was [job-13](bugs/job-13-deleted-heartbeat.md). With a heartbeat, the old limit holds. |
 | The plant `a_move_forgets_the_heartbeats` | That random faults alone reveal it. Renewals are kept at the old place. | With markers, no seed that was tried did. Three tests in `test_move.py` fail with that bug, unaided. |
 | `test_crowds.py`, merges are outlined later | An outline for the oldest segment. One small segment may lack it, and no other. | Outlines are optional, and a small segment may not fit its neighbour. It fails if a crowd's merges are not kept small. |
 | `test_polling.py`, a lone commit | 3 and 5 requests. They are 4 and 7. | Each round now has a spare. |

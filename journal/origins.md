@@ -3,9 +3,9 @@
 ## The problem
 
 Lineages are recorded in `head`, which is what a recovery lacks. So it told a finished recovery from an unfinished one by
-dates and by the jump in round numbers, and three bugs came of that: [vault-05](bug-vault-05-recovery-has-no-spare.md),
-[last-01](bug-last-01-unfinished-recovery-blocks-a-better-one.md) and
-[recover-03](bug-recover-03-behind-a-collected-rewind.md). The plan was to state those facts in the bucket, and then make
+dates and by the jump in round numbers, and three bugs came of that: [vault-05](bugs/vault-05-recovery-has-no-spare.md),
+[last-01](bugs/last-01-unfinished-recovery-blocks-a-better-one.md) and
+[recover-03](bugs/recover-03-behind-a-collected-rewind.md). The plan was to state those facts in the bucket, and then make
 recovery a pure plan over them, in less code.
 
 ## The facts

@@ -18,7 +18,7 @@ deadline counts from the sending of the last confirmed renewal, and moves only w
 | Question | Chosen | Rejected |
 |---|---|---|
 | How they speak | Checksummed records in a file in memory, each with one writer. A deadline that seems to have passed is read again first. | Messages on a socket. A runner that has kept the GIL for an hour would find a full buffer of old deadlines, and any of its threads could declare the lease lost before one had drained it. |
-| After an outage longer than the TTL | The lease is lost, but the heartbeat goes on until the runner [has taken a new one](bug-renewer-01-heartbeat-dropped-too-soon.md). | Reviving the lease at the next renewal. A takeover deletes the heartbeat, and a late first write, or a server that matches a missing key, then makes it anew. |
+| After an outage longer than the TTL | The lease is lost, but the heartbeat goes on until the runner [has taken a new one](bugs/renewer-01-heartbeat-dropped-too-soon.md). | Reviving the lease at the next renewal. A takeover deletes the heartbeat, and a late first write, or a server that matches a missing key, then makes it anew. |
 | While there is no renewer | The runner's thread renews until the renewer reports that the bucket has answered it. That covers its start, its death, an upgrade on disk, and a way to the bucket that was set up in code. Each has its own range of counters. | Letting leases lapse. A slow start would then cost a job. |
 | Keys and moves | The runner posts its client's state whenever its keys or place change. The renewer also refreshes keys and follows moves by itself. | Opening the checkout there: 18 MB, and the environment may have changed since. |
 | A timeout of a blocked runner | The renewer counts it down, and starts a program that commits it and holds the lock `code of job ID`. | Ending the renewals. The job would be `lost`, and start again beside its own code. |

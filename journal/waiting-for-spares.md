@@ -27,7 +27,7 @@ read comes with its own rule.
 
 - **Off.** Whoever builds C first confirms the round before it, by that round's flag.
 - **On.** Rounds before C may lack spares, and a recovery cannot pass a gap. So whoever builds on C first stores all the
-  unsealed rounds, as after [an older release's round](bug-spares-08-gap-left-by-an-older-release.md). A recovery that can reach a later round therefore reaches C, and knows to wait. The command makes one more
+  unsealed rounds, as after [an older release's round](bugs/spares-08-gap-left-by-an-older-release.md). A recovery that can reach a later round therefore reaches C, and knows to wait. The command makes one more
   round, so all writes after its answer are covered.
 
 ## One gate

@@ -29,7 +29,7 @@ store, until the loop runs and takes a new one.
 
 | What is known | The write |
 |---|---|
-| Nothing has been stored yet, by the renewer or [the thread](bug-renewer-02-write-waits-for-a-useless-renewer.md) | Waits, as in any outage |
+| Nothing has been stored yet, by the renewer or [the thread](bugs/renewer-02-write-waits-for-a-useless-renewer.md) | Waits, as in any outage |
 | The loop has run within 2 s | Waits for it to take a new lease |
 | The heartbeat was revoked, or the log refused the write | Waits 5 s for the loop to take a new grant, and then raises `LeaseLost` |
 | There is no renewer, as on macOS, and the write itself blocks the loop | Raises `LeaseLost` at once |

@@ -7,7 +7,7 @@ from pathlib import Path
 from docs.manual import ROOT, text_of
 
 ID = r"[a-z]+-\d+"
-ENTRIES = [path.read_text() for path in ROOT.glob("journal/bug-*.md")]
+ENTRIES = [path.read_text() for path in ROOT.glob("journal/bugs/*-*.md")]
 
 
 def id_of(entry):

@@ -1,15 +1,0 @@
-# fences-15: another user's program passes a lost lease once the holder has exited
-
-State: fixed
-
-Found by: the tester of [failing safe](failing-safe.md), a model.
-
-Showed: A holder's child had changed its user. It was refused after the loss, and saved once the holder had exited.
-
-Cause: Anyone may write in `/dev/shm`, so a reader believed only its own user's file, or that of the living holder's user.
-
-Fix: A file counts unless a living holder shows that it is someone else's. Root's always counts.
-
-Cost: Another user of the machine can have an orphan's writes refused, by making a file in its dead ancestor's name.
-
-Test: `test_another_users_file_counts_unless_a_living_holder_shows_it_to_be_forged` in `tests/leases/test_unlabelled_programs.py`.

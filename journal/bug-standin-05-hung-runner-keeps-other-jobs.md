@@ -1,18 +1,0 @@
-# standin-05: a runner that hangs with the GIL keeps its other jobs
-
-State: fixed
-
-Found by: a tester, a model.
-
-Showed: A callable hung with the GIL. Its runner's other job, a frozen command, stayed `running` beside an idle runner.
-
-Cause: The stand-in kept every job of the runner, without limit. It came with the fix to job-10.
-
-Fix: After ten TTLs it keeps only a runner's sole callable.
-
-Cost: Part of job-10 is open again.
-
-Later: The [renewer](renewer.md) overturns this fix, which started jobs twice. Only a `timeout` now ends a job of such a runner.
-
-Test: `test_a_timeout_ends_a_callable_whose_runner_hangs_with_the_gil_and_no_job_beside_it`, in
-`tests/cli/test_cli_blocked_runners.py`.

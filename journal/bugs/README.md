@@ -1,0 +1,566 @@
+# Bugs
+
+Each has an entry: who found it, how it showed, its cause, any fix, and its test. The open ones are the README's
+[known issues](../../README.md#known-issues).
+
+| Id | Bug | State |
+|---|---|---|
+| [loss-01](loss-01-cancel-then-write.md) | a cancelled write lands on top of the write that follows the cancel | fixed |
+| [loss-02](loss-02-signal-handlers-write.md) | an interrupted write lands on top of its signal handler's write | fixed |
+| [loss-03](loss-03-killed-put-lands-late.md) | a killed command's put lands on top of the next | fixed |
+| [loss-04](loss-04-undo-finds-nothing-to-do.md) | an unknown write lands after its undo has found nothing to do | fixed |
+| [loss-05](loss-05-doubt-on-a-full-disk.md) | a write abandoned on a full disk lands on top of the next | fixed |
+| [loss-06](loss-06-pool-writes-on.md) | a pool writes on after its block's lease is lost | fixed |
+| [loss-07](loss-07-programs-are-not-fenced.md) | a program that a block or a callable starts is not fenced | fixed |
+| [loss-08](loss-08-executor-writes-on.md) | a cancelled async job goes on writing from its executor | fixed |
+| [loss-09](loss-09-cleared-environment.md) | a job's step under env -i saves after job cancel | fixed |
+| [loss-10](loss-10-nested-runner.md) | a runner inside a cancelled job claims another and saves its result | fixed |
+| [loss-11](loss-11-recover-garbled-reads.md) | after garbled reads of a sound segment, `recover` keeps 4 of 32 commits | fixed |
+| [loss-12](loss-12-rehearsal-recover.md) | after a rehearsal, `recover` drops the healthy store's later writes | fixed |
+| [loss-13](loss-13-rehearsal-replaces-backup.md) | the usual `backup`, run in a rehearsal, replaces the real one | fixed |
+| [loss-14](loss-14-servers-named-by-profile.md) | a store and its copy both took writes, behind profiles of one name | fixed |
+| [loss-15](loss-15-default-profile-beats-named.md) | `backup --profile` went to the store's own server | fixed |
+| [loss-16](loss-16-recover-at-a-backup.md) | `recover` in a checkout of a backup makes a second live store | fixed |
+| [loss-17](loss-17-mirror-at-old-server.md) | after a move, a mirror at the old server takes writes | fixed |
+| [loss-18](loss-18-recover-after-interrupted-move.md) | after an interrupted move, `recover --to` lacks a saved write | fixed |
+| [loss-19](loss-19-backup-after-recover.md) | a routine backup after `recover --to` drops the only copy of the history | fixed |
+| [loss-20](loss-20-recover-passes-resets.md) | `recover` in an old checkout keeps 1 of 10,004 intact records | fixed |
+| [loss-21](loss-21-recover-behind-the-backup.md) | from a checkout behind the backup, `recover --to` keeps 30 of 56 commits | fixed |
+| [loss-22](loss-22-recover-to-a-closed-place.md) | `recover --to` a place that the store has left makes a second live store | fixed |
+| [loss-23](loss-23-recovery-finished-elsewhere.md) | a recovery that another checkout finishes keeps 0 of 10 commits | fixed |
+| [loss-24](loss-24-recover-discards-saved-writes.md) | `recover --yes` drops writes that a rolled-back bucket confirmed | fixed |
+| [loss-25](loss-25-lost-position-deletes-records.md) | a copy whose state is damaged passes for an empty folder | fixed |
+| [loss-26](loss-26-revert-undoes-later-writes.md) | `revert` undoes later writes | fixed |
+| [loss-27](loss-27-patch-null.md) | `patch` with `null` replaces the whole record | fixed |
+| [loss-28](loss-28-exit-taken-for-timeout.md) | a job that exited 0 in time is recorded as timed out, and runs again | fixed |
+| [loss-29](loss-29-empty-result.md) | a job with a result file of 0 bytes is done with nothing saved | fixed |
+| [loss-30](loss-30-result-swept-away.md) | a job whose result was cleaned out of the temporary folder is done with nothing saved | fixed |
+| [loss-31](loss-31-job-writes-to-other-store.md) | a job of `-C staging work` writes to the store that `BUCKETLOG_DIR` names | fixed |
+| [loss-32](loss-32-import-again-on-its-stream.md) | a second import of a rewound stream lacked records | fixed |
+| [loss-33](loss-33-non-blocking-input.md) | from a non-blocking pipe, `put` stored half its input | fixed |
+| [loss-34](loss-34-export-to-standard-output.md) | `export -o -` gave no records, and `-o /dev/stdout` wiped a file | fixed |
+| [loss-35](loss-35-capital-m.md) | `--keep-history 6M` kept six minutes | fixed |
+| [loss-36](loss-36-history-setting.md) | `recover` turns 365 days of history into 14 | fixed |
+| [loss-37](loss-37-rotted-backup.md) | `backup` exits 0 over a damaged part | fixed |
+| [loss-38](loss-38-move-onto-rotted-backup.md) | a `move` onto a damaged backup gives a store that nobody can join | fixed |
+| [loss-39](loss-39-backup-among-other-files.md) | `backup` writes among other people's files | fixed |
+| [loss-40](loss-40-lifecycle-rule.md) | `init` and `doctor` pass a rule that expires the store | fixed |
+| [loss-41](loss-41-garbled-read-erases-the-trail.md) | one garbled read in `gc` erases the trail | fixed |
+| [loss-42](loss-42-hole-in-the-trail.md) | after false 404s, `gc` left a hole in the trail | fixed |
+| [loss-43](loss-43-move-loses-output.md) | jobs that end around a move lose their shared output | fixed |
+| [loss-44](loss-44-move-false-404s.md) | after false 404s, `move` exits 0 without a job's output | fixed |
+| [loss-45](loss-45-recover-loses-output.md) | a store recovered from a backup has lost its jobs' output | fixed |
+| [loss-46](loss-46-slow-reader-cuts-output.md) | shared output lacks its end when the runner's standard error is read slowly | fixed |
+| [loss-47](loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
+| [loss-48](loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
+| [loss-49](loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
+| [loss-50](loss-50-lost-head.md) | lost head | fixed |
+| [loss-51](loss-51-stale-swap-on-minio.md) | stale swap on MinIO | fixed |
+| [loss-52](loss-52-one-403-skips-the-test.md) | one 403 makes `join` skip its test of conditional writes | fixed |
+| [loss-53](loss-53-second-recovery-changes-history.md) | the second run of `recover --to` takes the other history | fixed |
+| [loss-54](loss-54-diverged-checkout-overwrites-backup.md) | a diverged checkout overwrites the backup's saved writes | fixed |
+| [loss-55](loss-55-discarded-rewind-vouches.md) | a checkout loses a saved write that a recovery left out, and keeps no copy | fixed |
+| [loss-56](loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
+| [loss-57](loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
+| [loss-58](loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
+| [loss-59](loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
+| [loss-60](loss-60-cloned-server.md) | cloned server | fixed |
+| [loss-61](loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
+| [loss-62](loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
+| [wrong-01](wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
+| [wrong-02](wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
+| [wrong-03](wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |
+| [wrong-04](wrong-04-one-listing-makes-a-copy.md) | one listing without the anchor makes the live store a copy | fixed |
+| [wrong-05](wrong-05-ctrl-c-under-asyncio-run.md) | after Ctrl-C under asyncio.run, write_ids calls a saved write unwritten | fixed |
+| [wrong-06](wrong-06-timeout-around-several-writes.md) | a timeout around gather or a TaskGroup does not name all of its writes | fixed |
+| [wrong-07](wrong-07-interrupted-in-a-jobs-outage.md) | a write that is interrupted while its job sits out an outage is not named | fixed |
+| [wrong-08](wrong-08-outcome-through-a-new-endpoint.md) | through a new endpoint, outcome says that nothing was written of a saved write | fixed |
+| [wrong-09](wrong-09-feed-misses-the-next-write.md) | an async feed missed a put that was made after `watch()` | fixed |
+| [wrong-10](wrong-10-async-scan-ends-quietly.md) | read on after an error, an async scan ended early | fixed |
+| [wrong-11](wrong-11-resume-repeats-an-import.md) | the advised resume repeated a whole import | fixed |
+| [wrong-12](wrong-12-own-write-on-a-full-disk.md) | a write saved as the disk fills is not read in its own checkout | fixed |
+| [wrong-13](wrong-13-write-during-a-repair.md) | a write saved during a repair drops out of the copy | fixed |
+| [wrong-14](wrong-14-damaged-tail-goes-back.md) | one flipped bit takes offline reads back past the checkout's own write | fixed |
+| [wrong-15](wrong-15-sync-to-a-lost-commit.md) | `sync --to` succeeds for a commit that a recovery lost | fixed |
+| [wrong-16](wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
+| [wrong-17](wrong-17-absent-record-is-true.md) | `if db.get(key):` passes for an absent key | fixed |
+| [wrong-18](wrong-18-repeated-option.md) | a repeated option keeps only its last value | fixed |
+| [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
+| [wrong-20](wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
+| [wrong-21](wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
+| [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | fixed |
+| [wrong-23](wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | fixed |
+| [wrong-24](wrong-24-tsv-inch-mark.md) | in a TSV with an inch mark, another cell lost its quotes | fixed |
+| [wrong-25](wrong-25-empty-gzip.md) | a `.gz` file of 0 bytes was imported as no records | fixed |
+| [wrong-26](wrong-26-thousands-dot.md) | as an `int`, the German `12.000` was stored as 12 | fixed |
+| [wrong-27](wrong-27-export-escaped.md) | `export > f` changed values' bytes | fixed |
+| [wrong-28](wrong-28-version-never-raised.md) | `pip install -U` keeps the old code | fixed |
+| [wrong-29](wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
+| [wrong-30](wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
+| [wrong-31](wrong-31-write-lost-by-disk-and-bucket.md) | after a disk error and a rollback, reads lack the checkout's saved write | fixed |
+| [wrong-32](wrong-32-dropped-history-shown-as-empty.md) | `log` takes dropped history for an empty one | fixed |
+| [wrong-33](wrong-33-doctor-ok-without-evidence.md) | `doctor` says `ok` for what it has not established | fixed |
+| [wrong-34](wrong-34-doctor-misses-object-lock.md) | under the writers' policy, `doctor` misses Object Lock | fixed |
+| [wrong-35](wrong-35-job-shows-no-queue.md) | a job that its definition puts in a queue is shown with none | fixed |
+| [wrong-36](wrong-36-export-to-a-csv-name.md) | `export -o f.csv` writes JSON Lines | fixed |
+| [job-01](job-01-limit-by-long-number.md) | one job's `limit_by` number ends every runner | fixed |
+| [job-02](job-02-patches-stop-the-store.md) | 300 small patches of one large record stop the store, and end runners | fixed |
+| [job-03](job-03-result-raises.md) | a generator in a result ends the runner | fixed |
+| [job-04](job-04-listener-ends-runner.md) | a listener's error ends the runner | fixed |
+| [job-05](job-05-short-of-files.md) | a runner that is short of file descriptors exits, and kills its jobs | fixed |
+| [job-06](job-06-large-dependants.md) | a job with 1,600 large dependants ends three runners, and is lost | fixed |
+| [job-07](job-07-old-place-cleared.md) | clearing the old place after a move gives a lease two holders | fixed |
+| [job-08](job-08-own-status-taken-for-signal.md) | during a drain, a job's own exit 129 is taken for a signal, and it runs again | fixed |
+| [job-09](job-09-thread-overlaps-retry.md) | a timed-out thread runs beside its retry, even under `limit = 1` | fixed |
+| [job-10](job-10-call-keeps-the-gil.md) | a call that keeps the GIL costs its job the lease | fixed |
+| [job-11](job-11-script-reruns-on-import.md) | a module that does its work on import runs again and again | fixed |
+| [job-12](job-12-date-behind-prunes.md) | a job that ends under a date that is behind is pruned | fixed |
+| [job-13](job-13-deleted-heartbeat.md) | a deleted heartbeat lets a second holder start at once | fixed |
+| [job-14](job-14-branch-starts-schedule.md) | one `work` on a branch starts its schedule in production | fixed |
+| [job-15](job-15-branch-raises-limit.md) | an old branch raises a limit, and a lowered one misses earlier jobs | fixed |
+| [job-16](job-16-branch-ignores-paused-queue.md) | a branch runs a job whose queue is paused | fixed |
+| [job-17](job-17-nested-worktree.md) | `work` in a nested worktree runs the outer folder's definitions | fixed |
+| [job-18](job-18-cancelled-deploy-revived.md) | a filtered retry runs a deploy that a person cancelled | fixed |
+| [job-19](job-19-report-before-retried-shard.md) | a report runs beside or before its retried shard | fixed |
+| [job-20](job-20-lost-job-ends-done.md) | a `lost` build ends `done` after its cleanup has run | fixed |
+| [job-21](job-21-retry-since.md) | `job retry --since` misses a job that a long dependency has just cancelled | fixed |
+| [job-22](job-22-retry-drops-delay.md) | a delayed job that is retried with its dependency runs at once | fixed |
+| [job-23](job-23-order-under-a-limit.md) | under a `limit`, a job from a checkout that is behind overtakes an earlier one | fixed |
+| [job-24](job-24-new-limit-misses-a-claim.md) | two jobs run under a new `limit = 1` | fixed |
+| [job-25](job-25-paused-queue-returning-runner.md) | a runner that was cut off at its claim starts a job of a paused queue | fixed |
+| [job-26](job-26-paused-schedule-reapplied.md) | a paused schedule runs again after it is removed and applied again | fixed |
+| [job-27](job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
+| [job-28](job-28-wrong-date-starts-early.md) | a wrong date at the bucket starts jobs early | fixed |
+| [job-29](job-29-outage-fails-a-call.md) | an outage fails a job that is inside a call | fixed |
+| [job-30](job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | no fix can exist |
+| [job-31](job-31-install-under-a-runner.md) | `pip install` under a runner fails or loses its jobs | fixed |
+| [job-32](job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
+| [job-33](job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
+| [job-34](job-34-ctrl-c-under-lock.md) | Ctrl-C under `lock` lets the calling script go on | fixed |
+| [job-35](job-35-released-jobs-priority.md) | jobs that one job releases start against their priority | fixed |
+| [job-36](job-36-delay-cut-short.md) | a delay of 3 s ends after 2.2 s | fixed |
+| [job-37](job-37-zone-in-the-wrong-case.md) | a zone's name in the wrong case stops its schedule on Linux | fixed |
+| [job-38](job-38-login-pause-costs-a-job.md) | the pause between a login program's runs starts a job twice | fixed |
+| [leak-01](leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
+| [leak-02](leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
+| [leak-03](leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
+| [leak-04](leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
+| [leak-05](leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
+| [leak-06](leak-06-deleted-checkout-comes-back.md) | a deleted checkout comes back open to all | fixed |
+| [leak-07](leak-07-empty-gitignore.md) | a join on a full disk leaves `.gitignore` empty for good | fixed |
+| [leak-08](leak-08-deleted-during-an-import.md) | a value deleted during a large import outlived its erasure | fixed |
+| [leak-09](leak-09-post-beside-a-crowd.md) | beside a crowd of writers, an erased value stayed in its post | fixed |
+| [leak-10](leak-10-oldest-segment-not-cut.md) | after false 404s, an erased value stayed in a segment | fixed |
+| [leak-11](leak-11-erasure-in-the-checkout.md) | an erased value stayed in the checkout | fixed |
+| [leak-12](leak-12-erasure-beside-a-follower.md) | beside a `follow`, an erased value stays in the checkout for 30 s | fixed |
+| [leak-13](leak-13-forwarding-address.md) | after a move, an erased value stays in the old place's `head` | fixed |
+| [leak-14](leak-14-refused-recovery.md) | an erased value stays in what a refused `recover` uploaded | fixed |
+| [leak-15](leak-15-secret-in-a-job.md) | a secret in a job's arguments or output cannot be erased | fixed |
+| [leak-16](leak-16-keys-in-the-workspace.md) | with no home folder, a role's keys were written into the workspace | fixed |
+| [leak-17](leak-17-proxy-password.md) | an error printed part of the proxy's password | fixed |
+| [hang-01](hang-01-copying-the-workspace.md) | a program that copies its own workspace is killed by SIGBUS | fixed |
+| [hang-02](hang-02-restore-never-ends.md) | a restore that cannot get one object never ends | fixed |
+| [hang-03](hang-03-false-404s-restart-a-restore.md) | false 404s send a restore back to its snapshot | fixed |
+| [hang-04](hang-04-move-beside-a-crowd.md) | a `move` beside a crowd crashes writers | fixed |
+| [hang-05](hang-05-no-spare-descriptor.md) | a moment without a spare descriptor ends following or compaction | fixed |
+| [hang-06](hang-06-join-on-a-slow-link.md) | a join on a slow link gives up while data arrives | fixed |
+| [hang-07](hang-07-upload-through-a-tunnel.md) | a write of 2 MB is never saved through a slow link that buffers | fixed |
+| [hang-08](hang-08-move-back-on-ceph.md) | with Ceph's traits, a move back to a cleared place never finishes | fixed |
+| [hang-09](hang-09-stopped-inside-sqlite.md) | a process that is stopped inside SQLite blocks its checkout | fixed |
+| [hang-10](hang-10-slow-listing.md) | when listings take 6 s, a dead runner's job never restarts | fixed |
+| [hang-11](hang-11-deaf-combiner.md) | a combiner that cannot read the inbox starves all other writers | fixed |
+| [hang-12](hang-12-prefix-deletes-stall-others.md) | one caller's prefix deletes hold others up | fixed |
+| [hang-13](hang-13-date-goes-back.md) | when the bucket's date goes back, puts end unknown for 30 s | fixed |
+| [hang-14](hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
+| [hang-15](hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
+| [hang-16](hang-16-traced-job.md) | traced job | fixed |
+| [hang-17](hang-17-blocked-event-loop.md) | blocked event loop | fixed |
+| [hang-18](hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
+| [hang-19](hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
+| [hang-20](hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
+| [hang-21](hang-21-forked-children.md) | forked children hang | fixed |
+| [hang-22](hang-22-unpicklable-error.md) | an error that could not be unpickled hung a process pool | fixed |
+| [hang-23](hang-23-feed-opened-in-an-outage.md) | a feed opened in an outage raised the same error for ever | fixed |
+| [hang-24](hang-24-closing-a-feed.md) | `feed.close()` from another thread raised, and the reader waited on | fixed |
+| [hang-25](hang-25-stalled-exports.md) | forty stalled exports blocked other calls | fixed |
+| [hang-26](hang-26-exit-from-a-callback.md) | `sys.exit` in a progress callback hung the call | fixed |
+| [hang-27](hang-27-until-idle-after-a-rewind.md) | `work --until-idle` waits for a delayed job that a rewind has cancelled | fixed |
+| [hang-28](hang-28-root-in-a-services-checkout.md) | one user's files shut another out of a checkout | fixed |
+| [hang-29](hang-29-stray-files.md) | a `.DS_Store` in the checkout fails `sync`, `snapshot` and `import` | fixed |
+| [hang-30](hang-30-timeouts-overrun.md) | a timeout is overrun at a silent bucket | fixed |
+| [hang-31](hang-31-closed-streams.md) | with its standard streams closed, a program's `db.work` never returns | fixed |
+| [hang-32](hang-32-keys-that-cannot-be-renewed.md) | with expired keys that nothing can renew, a wait never ends | fixed |
+| [hang-33](hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
+| [other-01](other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
+| [other-02](other-02-gathered-large-commits.md) | gathered large commits | fixed |
+| [other-03](other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
+| [other-04](other-04-after-running-shards.md) | after running shards | fixed |
+| [other-05](other-05-limit-on-a-busy-job.md) | setting a limit on a busy job ends the runner | fixed |
+| [other-06](other-06-takeover-after-a-host-dies.md) | takeover after a host dies | fixed |
+| [other-07](other-07-conflict-before-the-timeout.md) | contended transactions got `Conflict` before their timeout | fixed |
+| [other-08](other-08-rewind-ends-a-transaction.md) | a rewind ends a contended transaction at once | fixed |
+| [other-09](other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |
+| [other-10](other-10-stale-keys-for-renewals.md) | a lease was lost for stale keys while the process's writes worked | fixed |
+| [other-11](other-11-gevent.md) | under gevent no renewal is sent | fixed |
+| [other-12](other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
+| [other-13](other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
+| [other-14](other-14-quiet-watch.md) | a quiet `watch` cannot resume as it advises | fixed |
+| [other-15](other-15-many-watches.md) | beside 500 watches, the process's own put waits 6 s | fixed |
+| [other-16](other-16-slow-neighbour.md) | a join waits 31 s for a slow neighbour's download | fixed |
+| [other-17](other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
+| [other-18](other-18-shared-with-a-group.md) | the manual's way to share a checkout with a group does not work | fixed |
+| [other-19](other-19-polling-goes-on.md) | with `follow=False`, polling goes on after a wait | fixed |
+| [other-20](other-20-rejected-cached-keys.md) | rejected cached keys are never replaced by a command | fixed |
+| [other-21](other-21-credential-process.md) | a `credential_process` inherits our `PYTHONPATH`, and cannot prompt | fixed |
+| [other-22](other-22-credential-source-environment.md) | `--profile` with `credential_source = Environment` exited 7 | fixed |
+| [other-23](other-23-expired-keys-reported-late.md) | expired keys took the whole timeout to be reported | fixed |
+| [other-24](other-24-keys-under-a-fast-clock.md) | valid keys are unusable on a machine that is two hours ahead | fixed |
+| [other-25](other-25-new-traits.md) | writes failed for a minute after new `traits` were uploaded | fixed |
+| [other-26](other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
+| [other-27](other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
+| [other-28](other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
+| [other-29](other-29-throttled-token-service.md) | a throttled token service is taken for a denial | fixed |
+| [other-30](other-30-login-asked-for-too-often.md) | after a login ends, a `credential_process` runs eight times a minute | fixed |
+| [other-31](other-31-empty-first-page.md) | a look-up stops at an empty page | fixed |
+| [other-34](other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
+| [other-35](other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
+| [other-37](other-37-macs.md) | four faults on Macs | fixed |
+| [other-38](other-38-import-ignores-ctrl-d.md) | an import from a terminal reads on after Ctrl-D | fixed |
+| [again-01](again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
+| [again-02](again-02-unfenced-in-a-child.md) | `db.unfenced()` is ignored in a child | fixed |
+| [again-03](again-03-lease-under-a-mock.md) | `db.lease` failed while `subprocess.Popen` was mocked | fixed |
+| [again-04](again-04-block-in-a-forked-worker.md) | a block in a forked pool worker handed no lease to a spawned process | fixed |
+| [again-05](again-05-forked-initializer.md) | a forked pool's initializer is not fenced | fixed |
+| [again-06](again-06-thread-of-a-forked-child.md) | a forked child's thread is never let go | fixed |
+| [again-07](again-07-spawned-process-escapes.md) | a spawned process escapes its fence | fixed |
+| [clients-01](clients-01-dropped-database-stalls-forks.md) | after a database was dropped unclosed, every fork took 5 s | fixed |
+| [clients-02](clients-02-prefix-outcome.md) | `outcome` said "Saved" of a prefix delete that had done only its first step | fixed |
+| [clients-05](clients-05-rejected-cached-keys.md) | rejected keys in the cache were never replaced if their source was slow | fixed |
+| [clients-06](clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
+| [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
+| [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
+| [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
+| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
+| [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
+| [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
+| [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
+| [extra-03](extra-03-overfull-link.md) | overfull link | a limit |
+| [fences-01](fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
+| [fences-02](fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
+| [fences-03](fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | fixed |
+| [fences-04](fences-04-program-of-a-forked-child.md) | a forked child's program is refused after the block has returned | fixed |
+| [fences-06](fences-06-write-ids-as-a-task-ends.md) | `write_ids` is empty although a task has saved its write | fixed |
+| [fences-07](fences-07-signal-handler-and-async-write.md) | an interrupted async write lands on its signal handler's write | fixed |
+| [fences-05](fences-05-program-gets-every-lease.md) | a program that is started outside any block gets every open lease | fixed |
+| [fences-08](fences-08-missed-by-the-wrappers.md) | ways to start work that the wrappers miss | fixed |
+| [fences-09](fences-09-missing-deadline-file.md) | a missing deadline file frees a block's program | fixed |
+| [fences-10](fences-10-break-just-before-the-end.md) | a block that raises `LeaseLost` at its end has freed its work | fixed |
+| [fences-11](fences-11-failed-job-and-shared-pool.md) | a job that raises has a shared pool refuse the next job's writes | fixed |
+| [fences-12](fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
+| [fences-13](fences-13-write-that-blocks-a-jobs-end.md) | a write that blocks a runner's loop as a job ends waits two minutes | fixed |
+| [fences-14](fences-14-sandboxes-share-a-name.md) | sandboxes that start together share one holder's file | fixed |
+| [fences-15](fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | fixed |
+| [fences-16](fences-16-holders-file-cannot-be-written.md) | a full `/dev/shm` ends a process's leases, and fails its jobs | fixed |
+| [fences-17](fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | fixed |
+| [fences-18](fences-18-orphan-after-a-forgotten-loss.md) | a lost block's orphan with no variables can write once the loss is forgotten | open |
+| [fences-19](fences-19-exec-forgets-losses.md) | a holder that calls `exec` and takes a lease frees its unlabelled programs | open |
+| [fences-20](fences-20-loop-blocked-past-a-jobs-end.md) | a write on a loop that is blocked from a job's end until its deadline waits two minutes | open |
+| [final-01](final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
+| [final-02](final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
+| [final-03](final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |
+| [last-01](last-01-unfinished-recovery-blocks-a-better-one.md) | an unfinished `recover` in a checkout that is behind blocks a better one | fixed |
+| [last-02](last-02-lost-commits-after-a-set-aside.md) | an open program puts lost commits back after `join --set-aside` | fixed |
+| [last-03](last-03-feed-never-starts.md) | a feed never starts if each read is cut short | fixed |
+| [last-04](last-04-refusals-after-a-recovery.md) | needless refusals after an earlier recovery | fixed |
+| [lead-07](lead-07-profile-drops-endpoint.md) | `--profile` with keys alone sent a backup to AWS | fixed |
+| [lead-08](lead-08-odd-clock-changes.md) | a schedule loops for ever, or skips slots, where clocks change oddly | fixed |
+| [lead-09](lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
+| [lead-12](lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
+| [lead-26](lead-26-import-revives-erased.md) | an import that is under way brings an erased value back | fixed |
+| [lead-10](lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | fixed |
+| [lead-15](lead-15-folder-name-not-utf-8.md) | a runner in a folder whose name is not UTF-8 spends every job's attempts | fixed |
+| [lead-27](lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
+| [lead-28](lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
+| [lead-29](lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
+| [lead-41](lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
+| [lead-42](lead-42-rule-added-to-a-backup.md) | a backup does not notice a lifecycle rule that came after the first | fixed |
+| [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
+| [local-01](local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | fixed |
+| [local-02](local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
+| [local-03](local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
+| [local-04](local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
+| [local-05](local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
+| [local-06](local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
+| [local-07](local-07-doctors-probes-block-init.md) | what `doctor` had left made `init` and `backup` refuse the place | fixed |
+| [operator-01](operator-01-upgrade-takes-a-runner-for-dead.md) | `upgrade` took a live runner for dead after failed reads | fixed |
+| [operator-02](operator-02-recover-passes-no-reset.md) | `recover` in a checkout that is behind a reset keeps almost nothing | fixed |
+| [operator-03](operator-03-interrupted-import-keeps-an-erased-value.md) | an erased value stayed in what an interrupted import had left | fixed |
+| [operator-04](operator-04-move-onto-backup-unpruned.md) | a `move` onto a backup puts erased values into the live store | fixed |
+| [operator-05](operator-05-old-release-recovers.md) | an older release's `recover` puts an upgraded store back in format 1 | fixed |
+| [operator-06](operator-06-a-put-upgrades-the-store.md) | a plain `put` took a format 1 store to format 2 | fixed |
+| [reads-01](reads-01-late-reply-clears-the-divergence-mark.md) | a reply from before a rollback lets offline reads show lost records again | fixed |
+| [recover-01](recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
+| [recover-02](recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
+| [recover-03](recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | partly fixed |
+| [recover-04](recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | fixed |
+| [recover-05](recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
+| [recover-06](recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
+| [recover-07](recover-07-unfinished-recovery.md) | the snapshot of a recovery that never finished outranks later commits, and escapes erasure | fixed |
+| [recover-08](recover-08-long-rollback.md) | after a long rollback and one write, checkouts that are only behind exit 10 | fixed |
+| [recovery-01](recovery-01-overtaken-move.md) | a `move` that a recovery has overtaken says that the store is live at its target | fixed |
+| [refused-01](refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
+| [refused-02](refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | fixed |
+| [refused-03](refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
+| [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
+| [runners-02](runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |
+| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | fixed |
+| [runners-04](runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
+| [runners-05](runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | fixed |
+| [runners-06](runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
+| [runners-07](runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
+| [runners-08](runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
+| [salvage-01](salvage-01-second-recovery-takes-the-discarded-history.md) | a second `recover` brings back the history that the first discarded | fixed |
+| [salvage-02](salvage-02-discard-takes-throttling-for-loss.md) | `recover --discard` takes throttling for lost objects | fixed |
+| [salvage-03](salvage-03-stale-history-setting.md) | `upgrade --wait` notes a stale history setting | fixed |
+| [salvage-04](salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
+| [salvage-05](salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
+| [salvage-06](salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
+| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | fixed |
+| [salvage-08](salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
+| [salvage-09](salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
+| [salvage-10](salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
+| [streams-01](streams-01-sound-tsv-misread.md) | a sound TSV with an empty last column was misread | fixed |
+| [streams-02](streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
+| [streams-03](streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
+| [streams-04](streams-04-first-open-after-the-main-thread.md) | a first `open` after the main thread had ended failed | fixed |
+| [streams-05](streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
+| [streams-06](streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
+| [recover-20](recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |
+| [known-01](known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |
+| [apis-04](apis-04-follower-stops-erasing.md) | a follower that was once short of a thread never erases again | fixed |
+| [apis-05](apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
+| [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
+| [recover-21](recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
+| [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
+| [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | fixed |
+| [apis-02](apis-02-no-thread-fails-jobs.md) | a runner at its limit of threads fails jobs that never ran | fixed |
+| [apis-03](apis-03-finished-job-dropped.md) | a brief shortage drops the result of a job that exited 0 | fixed |
+| [ledger-01](ledger-01-outage-fails-job-under-lock.md) | a caller that begins after an outage takes a job's lock | fixed |
+| [admin-01](admin-01-group-loses-job-output.md) | in a group's checkout, a second member's runner loses its jobs' output | fixed |
+| [admin-02](admin-02-group-downloads-folder.md) | one member's interrupted restore shuts the group out | fixed |
+| [admin-03](admin-03-group-cache-keeps-erased-value.md) | an erased value stays in the cache of a shared checkout's other member | fixed |
+| [admin-04](admin-04-chgrp-shuts-out-the-owner.md) | a checkout that is given to a group shuts out its owner | fixed |
+| [apis-01](apis-01-async-database-across-a-fork.md) | an async database that is inherited over a fork calls lost writes saved | fixed |
+| [apis-08](apis-08-credential-script-outlasts-timeout.md) | a hung credential script holds up the exit | fixed |
+| [apis-09](apis-09-enum-names.md) | an enum's member as a name takes another lease | fixed |
+| [ledger-03](ledger-03-timeouts-overrun-when-puts-hang.md) | a large write takes minutes when only reads are answered | fixed |
+| [admin-09](admin-09-seaweedfs-lists-a-deleted-head.md) | on SeaweedFS, `recover` cannot mend a deleted `head` that is still listed | fixed |
+| [admin-10](admin-10-rollback-past-a-move.md) | after a rollback to before a `move`, `recover` leaves two live stores | fixed |
+| [admin-12](admin-12-dry-run-changes-the-checkout.md) | `recover --dry-run` can leave its checkout diverged | fixed |
+| [admin-11](admin-11-advice-drops-the-endpoint.md) | an interrupted move to another server advises a command that moves nothing | fixed |
+| [apis-12](apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | fixed |
+| [apis-13](apis-13-private-ca-on-python-313.md) | on Python 3.13 a private authority that botocore trusts is refused | fixed |
+| [known-02](known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |
+| [admin-06](admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | fixed |
+| [admin-08](admin-08-slow-upload-pins-an-erased-value.md) | a slow large write keeps an erased attachment in the bucket | fixed |
+| [forks-01](forks-01-popen-is-a-partial.md) | a block's programs are not fenced if `Popen` has been replaced | fixed |
+| [forks-02](forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
+| [forks-03](forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |
+| [ledger-02](ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |
+| [apis-06](apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | fixed |
+| [apis-11](apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
+| [ledger-04](ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | fixed |
+| [known-03](known-03-no-thread-waits-for-ever.md) | a command that can never get a thread waits for ever | fixed |
+| [admin-13](admin-13-erasure-blames-the-disk.md) | an erasure blames a disk that has room | fixed |
+| [apis-14](apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |
+| [dates-01](dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts the group out of a shared checkout | fixed |
+| [dates-02](dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
+| [dates-03](dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
+| [standin-01](standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | fixed |
+| [standin-02](standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | fixed |
+| [standin-03](standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | fixed |
+| [standin-04](standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
+| [standin-05](standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
+| [standin-06](standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
+| [recover-22](recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | fixed |
+| [dates-04](dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
+| [dates-05](dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
+| [dates-06](dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
+| [rescue-01](rescue-01-recover-drops-an-earlier-recoverys-writes.md) | `recover` drops the writes that followed an earlier recovery | fixed |
+| [rescue-02](rescue-02-two-moves-one-departure.md) | a rollback to between two moves leaves two stores live | fixed |
+| [spares-01](spares-01-gc-deletes-the-only-spares.md) | collection deletes the only spares | fixed |
+| [spares-02](spares-02-late-spare-undoes-an-erasure.md) | a late spare undoes an erasure | fixed |
+| [spares-03](spares-03-notice-destroys-a-saved-write.md) | the notice overwrites a write that 0.2.0 has reported | fixed |
+| [standin-07](standin-07-exec-keeps-dead-job.md) | a stand-in keeps the job of a runner that has called `exec` | fixed |
+| [standin-08](standin-08-a-process-for-each-work-call.md) | dismissed stand-ins pile up | fixed |
+| [standin-09](standin-09-zombies-under-pid-1.md) | as process 1, each `db.work` call leaves a zombie | fixed |
+| [dates-07](dates-07-ctrl-c-under-run-until-complete.md) | a write that Ctrl-C left on a stopped loop lands on the next | fixed |
+| [dates-08](dates-08-fast-runner-delays-its-retries.md) | a runner whose date is fast starts its retries late | fixed |
+| [rescue-06](rescue-06-move-from-a-lagging-checkout.md) | a move cannot be finished from a checkout that lacks its own last write | fixed |
+| [spares-04](spares-04-outcome-says-saved-without-a-spare.md) | `outcome` calls a round saved that has no spare | fixed |
+| [spares-05](spares-05-slow-uplink-never-stores-its-spare.md) | on a slow uplink a spare never gets through | fixed |
+| [spares-06](spares-06-stopped-store-says-nothing.md) | a stopped store does not tell others what to do | fixed |
+| [standin-10](standin-10-slow-replies-starve-a-holder.md) | a holder whose replies are slow never catches up | fixed |
+| [standin-11](standin-11-cancel-during-gil-call.md) | cancelling a job that keeps the GIL lets the next under its limit start beside it | fixed |
+| [rescue-07](rescue-07-recover-undoes-a-delete.md) | a second `recover` undoes a delete that the first one's snapshot holds | fixed |
+| [rescue-03](rescue-03-recover-to-a-left-place-revives-erased.md) | `recover --to` a place that the store had left puts erased values into the live store | fixed |
+| [rescue-04](rescue-04-repair-refused-for-a-lost-snapshot-round.md) | a repair is refused for a lost write, though the lost round held no commit | open |
+| [rescue-05](rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
+| [handed-01](handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
+| [handed-02](handed-02-system-in-a-spawned-worker.md) | `from os import system` is not fenced in a spawned worker | fixed |
+| [handed-03](handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | fixed |
+| [handed-04](handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | no fix can exist |
+| [handed-05](handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | fixed |
+| [handed-06](handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | fixed |
+| [handed-07](handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed, then [narrowed](../failing-safe.md#what-it-refuses) |
+| [handed-08](handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | fixed |
+| [handed-09](handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
+| [handed-10](handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
+| [handed-11](handed-11-joblib-keeps-the-first-lease.md) | A job that raises fails the next job that uses `joblib.Parallel` | fixed |
+| [handed-12](handed-12-block-spoils-a-commands-marker.md) | A Python block under `lock` lets the command's later `env -i` steps past the fence | fixed |
+| [third-01](third-01-async-write-starves-in-spells.md) | blocking writes between a loop's spells starve an async write | fixed |
+| [third-02](third-02-not-saved-then-lands.md) | a write lands after `outcome` has called it unsaved | fixed |
+| [third-03](third-03-read-only-outcome-at-a-new-address.md) | a read-only `outcome` fails once the server has a new address | fixed |
+| [closing-01](closing-01-writes-after-a-timed-out-thread.md) | a program cannot write once `db.work` has left a timed-out thread | fixed |
+| [closing-02](closing-02-generator-from-a-thread.md) | a generator that a block's thread gives to a pool is not fenced | fixed |
+| [third-04](third-04-cancel-then-blocking-write.md) | a cancelled async put lands on its canceller's blocking put | fixed |
+| [third-05](third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
+| [third-06](third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
+| [closing-03](closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
+| [closing-04](closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | fixed |
+| [ending-01](ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
+| [ending-02](ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
+| [ending-03](ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
+| [oncall-04](oncall-04-late-uploads-undo-an-erasure.md) | a snapshot, seal or merge that is under way uploads an erased value again | fixed |
+| [large-01](large-01-dead-guest.md) | a large writer that was once paused, and is then killed, stops every writer for 20 s | open |
+| [oncall-01](oncall-01-erasure-overtakes-a-moves-copying.md) | a value that is erased while a move is copying stays at the new place | fixed |
+| [oncall-02](oncall-02-job-deleted-during-a-move.md) | the output of a job that is deleted during a move stays at the new place | fixed |
+| [oncall-03](oncall-03-move-leaves-the-spares-behind.md) | a move leaves the spares behind | fixed |
+| [standin-12](standin-12-none-on-conda.md) | a runner on conda-forge's Python has no stand-in | fixed |
+| [plain-01](plain-01-job-at-process-limit.md) | a job that uses all its processes is frozen for ever | fixed |
+| [large-02](large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
+| [oncall-06](oncall-06-head-put-back-past-a-move-or-recovery.md) | a `head` that is put back to just before a move or a recovery takes writes | fixed |
+| [oncall-07](oncall-07-move-back-after-a-recovery.md) | a move back, soon after a recovery, puts erased values into the live store | fixed |
+| [plain-03](plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | fixed |
+| [plain-04](plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | fixed |
+| [plain-05](plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
+| [plain-06](plain-06-another-namespaces-proc.md) | in a PID namespace that sees the outer /proc, a job that exited 0 runs three times | fixed |
+| [plain-02](plain-02-full-disk-loses-a-claim.md) | a disk that is briefly full loses jobs that never started | fixed |
+| [tally-01](tally-01-script-exit-drops-spare.md) | a script that ends without `close` leaves its last write with no spare | fixed |
+| [tally-02](tally-02-lost-reply-no-spare.md) | a swap whose reply is lost gets no spare on Amazon S3 | fixed |
+| [tally-03](tally-03-lease-grant-named-as-the-write.md) | `write_ids` names a lease's grant as the caller's write | fixed |
+| [tally-04](tally-04-throttled-spare-given-up.md) | a second of throttling leaves a round with no spare for good | fixed |
+| [wraps-03](wraps-03-tracer-after-a-lease.md) | a tracer that is turned on after a lease breaks thread pools | fixed |
+| [wraps-04](wraps-04-uvloop-kills-jobs-that-print.md) | under uvloop, a job is killed by SIGPIPE when it prints a second time | fixed |
+| [marks-01](marks-01-move-in-a-diverged-checkout-deletes-output.md) | `move`, run again in a diverged checkout, deletes jobs' output | fixed |
+| [marks-02](marks-02-rehearsals-end-mark-stops-a-moved-store.md) | a rehearsal's end mark stops a store that moves to that place | fixed |
+| [marks-03](marks-03-move-back-deletes-commits-a-recovery-lacked.md) | a move back deletes the last copy of commits that a recovery lacked | fixed |
+| [marks-04](marks-04-recover-to-deletes-discarded-commits.md) | `recover --to` deletes commits that an earlier recovery left out | fixed |
+| [marks-05](marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |
+| [large-03](large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | fixed |
+| [steps-01](steps-01-one-step-taken-for-all.md) | one commit of several is taken for the whole call | fixed |
+| [owed-01](owed-01-closed-before-exit-handlers.md) | a database is closed at exit before other handlers have written | fixed |
+| [wraps-01](wraps-01-stand-in-beats-own-renewals.md) | the stand-in makes its own runner's renewals fail | fixed |
+| [wraps-02](wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
+| [ci-01](ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
+| [owed-03](owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
+| [owed-04](owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
+| [owed-05](owed-05-grant-named-under-run-until-complete.md) | under `run_until_complete`, `write_ids` names a lease's grant | fixed |
+| [vault-06](vault-06-move-passes-spares.md) | `move` goes past the spares of a `head` that was put back | fixed |
+| [ci-02](ci-02-conflict-with-an-earlier-rewind.md) | a command's write conflicts with a rewind that came before it | fixed |
+| [lead-31](lead-31-command-taken-for-options.md) | in a lease's block, an `os.system` command that starts with `-` is taken for the shell's options | fixed |
+| [owed-06](owed-06-no-stand-in-under-outer-proc.md) | in a PID namespace that sees the outer /proc, a runner has no stand-in | fixed |
+| [wraps-05](wraps-05-outage-spares-the-blocker.md) | after an outage, an async job that blocks its loop is not timed out, and its runner's jobs start again | fixed |
+| [vault-04](vault-04-recover-to-deletes-a-backups-commit.md) | `recover --to` a backup deletes the only copy of a commit that an earlier recovery left out | fixed |
+| [reader-02](reader-02-joined-pandas-files.md) | joined CSV files with an unnamed column import with their columns swapped | fixed |
+| [reader-03](reader-03-two-profile-variables.md) | `AWS_PROFILE` loses to `AWS_DEFAULT_PROFILE` | fixed |
+| [reader-04](reader-04-later-byte-order-mark.md) | a second file's byte-order mark becomes part of a key | fixed |
+| [reader-05](reader-05-results-as-dicts.md) | the manual's way to make a dict of a result fails for a long number | fixed |
+| [reader-07](reader-07-feed-through-a-lost-commit.md) | a feed through a commit that a recovery left out ends as if complete | fixed |
+| [reader-08](reader-08-expiry-of-a-credential-process.md) | a `credential_process` whose expiry ends in `UTC` is refused | fixed |
+| [reader-09](reader-09-stray-quote-in-a-csv.md) | in a CSV with an inch mark, another cell loses its quotes | fixed |
+| [vault-05](vault-05-recovery-has-no-spare.md) | a recovery's own round has no spare | fixed |
+| [reader-06](reader-06-revert-newest-first-refused.md) | reverting newest first is refused if the newer commit repeated a value | fixed |
+| [scribe-01](scribe-01-gc-step-taken-for-all.md) | `gc`, `job delete` and `leases --break` pass one step off as the whole call | fixed |
+| [scribe-03](scribe-03-revert-goes-through-a-rewind.md) | a revert of several commits goes on through a rewind | fixed |
+| [scribe-06](scribe-06-write-ids-empty-for-unfinished.md) | `write_ids` is empty for an `Unfinished` | fixed |
+| [scribe-07](scribe-07-apply-exits-7-after-saving.md) | `apply` exits 7 after its commit is saved | fixed |
+| [scribe-08](scribe-08-break-saved-but-lock-kept.md) | a break settles as saved, but the hung holder keeps the lock | fixed |
+| [vault-07](vault-07-move-or-recover-at-a-clone.md) | `move` or `recover` at a clone of the server starts a second live store | fixed |
+| [vault-08](vault-08-rival-taken-for-a-collection.md) | `recover --to` takes a rival recovery for a collection, and deletes saved commits | fixed |
+| [vault-09](vault-09-recover-to-keeps-old-posts.md) | `recover --to` leaves erased values in the inbox of a place that the store had left | fixed |
+| [reader-01](reader-01-exit-closes-combiner.md) | the combiner's database is closed at exit before other handlers have written | fixed |
+| [scribe-02](scribe-02-late-write-no-spare.md) | a write that comes after the wait at exit gets no spare | fixed |
+| [scribe-04](scribe-04-command-gives-up-spare.md) | one hung request, and a command ends with no spare | fixed |
+| [vault-10](vault-10-write-saved-during-a-recovery.md) | a write whose spare lands during a recovery is called saved, and is lost | fixed |
+| [shift-01](shift-01-stand-in-too-late-for-a-lock.md) | the stand-in is too late for a job's lock | fixed |
+| [shift-02](shift-02-gevent-runner-starts-no-command.md) | under gevent, a runner can start no command | fixed |
+| [shift-03](shift-03-stand-in-too-late-when-throttled.md) | on a throttled bucket the stand-in is too late, and jobs start again | fixed |
+| [ci-03](ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
+| [vault-01](vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
+| [vault-02](vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
+| [vault-03](vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
+| [twice-02](twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
+| [twice-05](twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | fixed |
+| [again-23](again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
+| [relief-01](relief-01-blocked-job-never-ends.md) | after an outage, an async job with a timeout and a retry stays running for good | fixed |
+| [relief-02](relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |
+| [relief-03](relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | fixed |
+| [relief-04](relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | a limit |
+| [dusk-01](dusk-01-process-never-exits.md) | a script that closes its database in `__del__` or in a suspended generator never exits | fixed |
+| [dusk-02](dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
+| [dusk-03](dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
+| [dusk-04](dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
+| [ci-04](ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
+| [again-21](again-21-end-mark-stops-a-finished-move.md) | a `recover --to` that was refused or killed stops the store that a move then opens | fixed |
+| [again-22](again-22-interrupted-recovery-stops-a-whole-store.md) | an interrupted `recover` stops a store whose newest `head` is then put back | fixed |
+| [again-24](again-24-second-try-lets-a-late-write-be-saved.md) | after a second try of `recover --to`, the old place calls a write saved, and it is lost | fixed |
+| [again-25](again-25-refused-recovery-stops-the-winner.md) | of two recoveries at once, the refused one stops the store | fixed |
+| [again-26](again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | fixed |
+| [relief-05](relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | fixed |
+| [ci-05](ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
+| [strict-01](strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
+| [closer-01](closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
+| [closer-02](closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | not a bug |
+| [closer-04](closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | fixed |
+| [final-21](final-21-lease-ended-by-del.md) | a script whose `__del__` ends a lease can hang at exit | fixed |
+| [seal-01](seal-01-discard-skips-a-throttled-end-mark.md) | `recover --discard` passes a late write when its end mark is throttled | fixed |
+| [seal-03](seal-03-block-ended-at-exit-unfences.md) | a block that ends while Python is finalizing lets its programs go | fixed |
+| [seal-04](seal-04-close-as-a-call-begins.md) | `close` in a signal handler can hang the call that it interrupts | fixed |
+| [coda-01](coda-01-write-saved-after-a-discard.md) | a late write is called saved after `recover --discard` did without its end mark | fixed |
+| [coda-02](coda-02-unconfirmed-release-unfences.md) | a release that is not confirmed lets a broken lease's work go | fixed |
+| [slots-01](slots-01-slot-before-a-change-of-clocks.md) | the slot before a mark is wrong at a change of clocks, for six fields | fixed |
+| [tables-01](tables-01-carriage-return-in-the-first-row.md) | a quoted carriage return in a table's first row changes all the others | fixed |
+| [partway-01](partway-01-error-after-a-saved-batch.md) | after a saved batch, `cancel_many` raises an error that says nothing was written | fixed |
+| [partway-02](partway-02-empty-round-passes-for-a-snapshot.md) | `snapshot --full` can end unknown with the id of an empty round | fixed |
+| [loops-01](loops-01-overtaken-transaction-lands-on-top.md) | a transaction that a write had overtaken is finished by the next one | fixed |
+| [loops-02](loops-02-two-loops-swap-their-writes.md) | the writes of one thread's two stopped loops land in the wrong order | fixed |
+| [loops-03](loops-03-endless-call-fails-later-writes.md) | a call that never ends fails every later write on its loop | fixed |
+| [loops-04](loops-04-handlers-write-is-named.md) | `write_ids` names the write of a signal handler as the interrupted call's | fixed |
+| [loops-05](loops-05-write-waits-for-a-broken-lease.md) | a write waits two minutes for a stopped loop to release a broken lease | fixed |
+| [tail-01](tail-01-far-writer-loses-before-it-posts.md) | a far writer loses a race before each post | fixed |
+| [loops-06](loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | open |
+| [loops-07](loops-07-second-endless-call.md) | a call that never ends is not withdrawn if an older one is still listed | fixed |
+| [loops-08](loops-08-nest-asyncio.md) | under `nest_asyncio` an interrupted rewind lands after a later write | fixed |
+| [loops-09](loops-09-open-database-said-to-be-closed.md) | after Ctrl-C inside a poll, an open database is said to be closed | fixed |
+| [loops-10](loops-10-handler-waits-for-the-thread-pool.md) | a signal handler's write hangs if its loop was starting a thread | fixed |
+| [spares-07](spares-07-recovery-from-a-rival-round.md) | a checkout that read a rival round recovers without the saved one | fixed |
+| [spares-08](spares-08-gap-left-by-an-older-release.md) | rounds that an older release left without spares cut off later writes | fixed |
+| [spares-09](spares-09-recovery-killed-before-its-mark.md) | after a recovery that was killed, the old `head` can come back and take writes | fixed |
+| [spares-10](spares-10-far-writer-outrun-before-its-swap.md) | a far writer that is outrun while it checks a spare never posts | fixed |
+| [spares-11](spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | open |
+| [spares-12](spares-12-write-under-a-held-recovery.md) | a recovery whose swap is held up leaves out a saved write | fixed |
+| [spares-13](spares-13-writes-that-pass-the-end-mark.md) | two kinds of write get past a held recovery's end mark | open |
+| [purge-01](purge-01-earlier-erasure-takes-last-copy.md) | going back to a place deletes the last copy of commits that were never erased | fixed |
+| [purge-02](purge-02-imports-manifest-passes-for-erased.md) | a recovery deletes the history since an erasure that had finished | fixed |
+| [alias-01](alias-01-forced-recovery-replaces-the-store.md) | a forced recovery takes the healthy store for its own clone | fixed |
+| [leap-01](leap-01-recovery-forgets-earlier-ones.md) | a recovery that leaps to a rewind forgets the recoveries before it | fixed |
+| [alias-02](alias-02-removed-endpoint-reruns-a-job.md) | removing an endpoint starts a running job again | fixed |
+| [alias-03](alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |
+| [renewer-01](renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
+| [renewer-02](renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
+| [renewer-03](renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
+| [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
+| [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |
+| [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | open |
+| [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | open |

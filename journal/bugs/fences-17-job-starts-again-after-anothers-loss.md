@@ -1,0 +1,18 @@
+# fences-17: a job starts again because a process above its runner lost a lease
+
+State: fixed
+
+Found by: the tester of [failing safe](../failing-safe.md), a model.
+
+Showed: A Python program started `bucketlog work`, and later took and lost a lease of its own. The job that was running
+ended as `stopped`, and ran a second time. Under 0.2.3 it ran once.
+
+Cause: The runner is now under all of its ancestors' leases, and took a refused result to mean that it had been stopped.
+
+Fix: The attempt fails, as it does when any other result is refused, and its error says to start the runner in
+`db.unfenced()`. A runner that a block is known to have started still hands its jobs back.
+
+Rejected: Saving the result would let a runner that a block started by unusual means write past the lease. Keeping the job
+until the loss is forgotten would hang a block that waits for its runner.
+
+Test: `test_a_job_does_not_start_again_because_a_process_above_its_runner_lost_a_lease` in `tests/leases/test_unlabelled_programs.py`.
