@@ -35,9 +35,15 @@ from bucketlog_lab.simulation.request_faults import FALSE_REPORTS, REFUSALS, Fau
 
 T = TypeVar("T")
 
+EXPRESS_URL = "s3://virtual--lab1-az1--x-s3/mirror"
+EXPRESS = "express:"  # comes before a directory bucket's keys, for faults and in `requests`
+
 _S3_LATENCY_S = {"GET": (0.025, 0.09), "PUT": (0.06, 0.16), "LIST": (0.06, 0.18), "DELETE": (0.06, 0.16)}  # p50, p99
 _S3_PER_SECOND = {"read": 5500.0, "write": 3500.0}
 _S3_BYTES_PER_SECOND = 80e6
+# A directory bucket's limits are documented, and its latencies are assumed.
+_EXPRESS_LATENCY_S = {"GET": (0.004, 0.012), "PUT": (0.016, 0.037), "LIST": (0.015, 0.05), "DELETE": (0.008, 0.02)}
+_EXPRESS_PER_SECOND = {"read": 200_000.0, "write": 100_000.0}
 _P99_SIGMAS = 2.326
 _PRECONDITION_FAILED = FALSE_REPORTS["resent"]
 _TIMED_OUT = Unknown(Hint.FAILED, "no answer in time", is_timeout=True)
@@ -94,6 +100,7 @@ class VirtualBucket:
         self.has_md5_etags = True  # under KMS they are not
         self.has_checksums = True  # besides the ETags, as S3 has
         self.is_versioned = False
+        self.is_directory = False  # of S3 Express, by its name: it is quick, with random ETags and unsorted listings
         self.replaced: dict[str, list[StoredObject]] = {}  # by key, oldest first, while it is versioned
         self.clock_error_s = 0.0
         self.objects: dict[str, StoredObject] = {}  # copy it, and put the copy back to roll the bucket back
@@ -120,6 +127,10 @@ class VirtualBucket:
             place = self.places[address] = copy(self)
             (place.endpoint, place.url), place.objects, place.replaced = address, {}, {}
             place.on_write = place.on_delete = place.may_write = None
+            place.is_directory = url.split("/")[2].endswith("--x-s3")
+            if place.is_directory:
+                place._busy_until, place.is_like_minio = dict.fromkeys(self._busy_until, 0.0), False
+                place.is_versioned = place.denies_missing = False
         return self.places[address]
 
     def inject(self, kind: str, method: str | None = None, prefix: str = "", **aim: Any) -> Fault:
@@ -151,6 +162,7 @@ class VirtualBucket:
     def write(self, key: str, body: bytes) -> None:
         modified = float(int(self.time()))
         etag = md5(body if self.has_md5_etags else b"encrypted" + body).hexdigest()
+        etag = self.random.randbytes(16).hex() if self.is_directory else etag
         self._keep_version(key)
         self.objects[key] = StoredObject(body, f'"{etag}"', modified)
         if self.on_write is not None:
@@ -185,7 +197,7 @@ class VirtualBucket:
     def round_trip_s(self, method: str) -> float:
         if self.profile != "s3":
             return self.latency_s * (0.5 + self.random.random())
-        median_s, p99_s = _S3_LATENCY_S[method]
+        median_s, p99_s = (_EXPRESS_LATENCY_S if self.is_directory else _S3_LATENCY_S)[method]
         return median_s * math.exp(self.random.gauss(0, math.log(p99_s / median_s) / _P99_SIGMAS))
 
     def transfer_s(self, method: str, size: int) -> float:
@@ -197,7 +209,8 @@ class VirtualBucket:
         if self.profile != "s3":
             return True
         kind, now = "read" if method in ("GET", "LIST") else "write", true_time()
-        busy_until = max(self._busy_until[kind], now) + cost / _S3_PER_SECOND[kind]
+        per_second = (_EXPRESS_PER_SECOND if self.is_directory else _S3_PER_SECOND)[kind]
+        busy_until = max(self._busy_until[kind], now) + cost / per_second
         if busy_until > now + 1:
             return False
         self._busy_until[kind] = busy_until
@@ -295,7 +308,10 @@ class BucketClient:
     ) -> Page | Unknown:
         def effect(fault: str) -> Page | Unknown:
             bucket, first_after = self._bucket, after if token is None else token.removeprefix(">")
-            keys = [key for key in bucket.keys(prefix) if key > first_after]
+            if bucket.is_directory and (after or not (prefix or "/").endswith("/")):
+                return Unknown(Hint.FAILED, "400 InvalidRequest", 400, "InvalidRequest")
+            order: Callable[[str], str] = _scattered if bucket.is_directory else str
+            keys = sorted((key for key in bucket.keys(prefix) if order(key) > order(first_after)), key=order)
             if fault == "empty_page":
                 return Page([], f">{first_after}")
             shown = keys[: min(bucket.page_keys, names or bucket.page_keys)]
@@ -336,6 +352,7 @@ class BucketClient:
         self, method: str, key: str, timeout_s: float, effect: Callable[[str], T], size: int = 0, cost: int = 1
     ) -> T | Unknown:
         bucket, loop = self._bucket, running_loop()
+        key = EXPRESS + key if bucket.is_directory else key
         if bucket.on_request is not None:
             bucket.on_request(self.name, method, key)
         fault = bucket.fault_for(self.name, method, key)
@@ -400,3 +417,7 @@ class BucketClient:
         finally:
             self.traffic.under_way -= 1
             self.traffic.ended += 1
+
+
+def _scattered(key: str) -> str:
+    return key and md5(key.encode()).hexdigest()
