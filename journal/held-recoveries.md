@@ -34,6 +34,35 @@ Two facts are stated, so that a spare which is no news stops nothing.
 
 A recovery that closes another place looks there again afterwards, before it opens the new one.
 
+## Writes that took no name
+
+The round that turned the wait off did not wait, so the mark met nothing ([spares-13](bugs/spares-13-writes-that-pass-the-end-mark.md)).
+Now a round waits if the store waits before it or after it, as a change of configuration obeys both in joint consensus.
+
+| Option | Verdict |
+|---|---|
+| Leave flag 64 off that round | No. A recovery *from* that round would trust the mark, which the next round does not meet. The gap only moves. |
+| Every recovery stores a notice first | Not built. A store that waits would have both mechanisms. |
+| Read the two flags together | **Chosen.** 128 already gave the setting before a round, and 64 the one after it. No bytes change. |
+
+Later writes may exist only in an old version of `head`, under what the failed recovery stored. So the next one reads past a
+reservation, a recovery's forwarding address, and an overtaken `head` with its notice. Of 36 simulated cases, 14 lost a write
+before, and none does now. Four of the 14 were in a store whose wait was already off.
+
+## Writers that do not check the mark
+
+| Option | Verdict |
+|---|---|
+| A notice, the mark, and only then the real `head` | No. A recovery that dies between them leaves a mark that stops a sound store, as in again-22. |
+| A `head` that 0.2.3 finds damaged | No. Its `recover` would replace it. |
+| An index with format number 3 | **Chosen.** Whoever builds a round reads the index, and 0.2.3 stops there and asks for an upgrade. |
+| A second swap that takes that number off | No. The next round does so, and is made only after the check. |
+
+The released 0.2.3 was run against the test store, after a recovery that was killed and overtaken. Before the change it saved four writes,
+collected the old log and moved the store. Now `put`, `lock`, `gc`, `move`, `join`, `recover` and a database that was already open all stop
+with "Upgrade bucketlog", and `head` keeps its bytes. So does a `put` in a checkout that this release has synced. After a second recovery
+and one write, 0.2.3 reads the saved write, and writes again.
+
 ## Costs
 
 The first write after a recovery makes one more GET. A recovery of a store that does not wait makes one more PUT, and lists the
@@ -43,9 +72,6 @@ later spares and old versions again. If it is killed between its two PUTs, `head
 
 - **A store that is told not to wait, on a server like MinIO.** The swap lands whatever it names, and the writer touches nothing
   but `head` before it reports. So neither can learn of the other. The guarantees list this as an assumption.
-- A write that turns the wait off during such a hold, and those after it, take no name that the mark could meet.
-- Release 0.2.3 does not check the mark. If it writes between the swap and the mark, `recover` fails with `Diverged`. This and the
-  one before lose saved writes, and are open as [spares-13](bugs/spares-13-writes-that-pass-the-end-mark.md).
 - A checkout that reads the overtaken round has diverged, like one that reads a rival round. It refuses to recover without the write.
 
 ## What a tester found

@@ -25,7 +25,8 @@ Release 0.2.3 ignores the flag, and drops the field when it makes a round, so it
 It is an edit of the index, in some round C. A client that has not heard of it cannot swap, and every verdict that it can
 read comes with its own rule.
 
-- **Off.** Whoever builds C first confirms the round before it, by that round's flag.
+- **Off.** Whoever builds C first confirms the round before it, by that round's flag. At first C itself did not wait, which
+  [was a mistake](held-recoveries.md#writes-that-took-no-name).
 - **On.** Rounds before C may lack spares, and a recovery cannot pass a gap. So whoever builds on C first stores all the
   unsealed rounds, as after [an older release's round](bugs/spares-08-gap-left-by-an-older-release.md). A recovery that can reach a later round therefore reaches C, and knows to wait. The command makes one more
   round, so all writes after its answer are covered.

@@ -550,7 +550,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-10](spares-10-far-writer-outrun-before-its-swap.md) | a far writer that is outrun while it checks a spare never posts | fixed |
 | [spares-11](spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | open |
 | [spares-12](spares-12-write-under-a-held-recovery.md) | a recovery whose swap is held up leaves out a saved write | fixed |
-| [spares-13](spares-13-writes-that-pass-the-end-mark.md) | two kinds of write get past a held recovery's end mark | open |
+| [spares-13](spares-13-writes-that-pass-the-end-mark.md) | two kinds of write get past a held recovery's end mark | fixed |
 | [purge-01](purge-01-earlier-erasure-takes-last-copy.md) | going back to a place deletes the last copy of commits that were never erased | fixed |
 | [purge-02](purge-02-imports-manifest-passes-for-erased.md) | a recovery deletes the history since an erasure that had finished | fixed |
 | [alias-01](alias-01-forced-recovery-replaces-the-store.md) | a forced recovery takes the healthy store for its own clone | fixed |

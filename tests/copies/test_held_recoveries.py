@@ -7,8 +7,11 @@ from copies.places import HOME, NEW, recover_to, start_at
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import joined_records, records
 
-from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Diverged, Error, OutcomeUnknown, Unavailable
+from bucketlog.protocol import encoding
 from bucketlog.protocol.encoding import Kind, kind_of
+from bucketlog.protocol.index import Configure
+from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -154,3 +157,56 @@ async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains)
             await recovering
         await recover_to(operator, to)
         assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first", "saved"}
+
+
+@pytest.mark.parametrize("remains", ["spare", "old version"])
+@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("turned_off", ["during the hold", "in the last round before", "long before"])
+@virtual
+async def test_writes_are_kept_whenever_the_wait_was_turned_off(turned_off, is_killed, to, remains):
+    with World() as world:
+        bucket = world.bucket
+        bucket.is_behind_proxy, bucket.is_versioned = True, remains == "old version"
+        (saver, operator), _ = await in_step(world, "saver", "operator")
+        if turned_off == "long before":
+            await saver.db.set_wait_for_spares(False)
+        elif turned_off == "in the last round before":
+            await saver.db._checkout.commit(Request(edit=Configure(waits_for_spares=False)), ())
+        await asyncio.sleep(5)
+        await operator.db.sync()
+        head = bucket.read("head")
+        bucket.delete("head")
+        swap = bucket.inject("hold", "PUT", "head", client="operator")
+        recovering = asyncio.ensure_future(recover_to(operator, to))
+        await swap.reached()
+        bucket.write("head", head)
+        if turned_off == "during the hold":
+            await saver.db.set_wait_for_spares(False)
+        await saver.db.put("spared", 1)
+        await asyncio.sleep(1)
+        if remains == "old version":
+            bucket.inject("hang", "PUT", client="saver", when=is_spare)
+        await saver.run(saver.db.put("saved", 1))
+        await asyncio.sleep(1)
+        saver.crash()
+        bucket.delete("head")
+        if is_killed:
+            bucket.on_write = lambda key, _: key == "head" and operator.machine.reboot()
+        bucket.heal(swap)
+        await asyncio.wait([recovering], timeout=60)
+        bucket.on_write = None
+        if recovering.cancel() or recovering.cancelled() or isinstance(recovering.exception(), Conflict):
+            await recover_to(await world.start("operator", follow=False), to)
+        assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first", "spared", "saved"}
+
+
+@virtual
+async def test_a_release_that_does_not_check_the_end_mark_refuses_the_head_of_a_recovery(world, monkeypatch):
+    saver, operator, recovering, swap = await save_under_a_held_swap(world)
+    await kill_after_its_swap(world, operator, recovering, swap)
+    with monkeypatch.context() as patch, pytest.raises(Error, match="Upgrade bucketlog"):
+        patch.setattr(encoding, "NEWEST_FORMAT", 2)  # as in release 0.2.3
+        await world.start("old", follow=False)
+    await recover_to(saver, None)
+    assert set(await joined_records(world)) == {"first", "saved"}

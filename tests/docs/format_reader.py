@@ -27,7 +27,7 @@ def filled(fields, *defaults):
 
 def payload(kind, data):
     magic, version, found_kind, _, _, size = struct.unpack_from("<4sBB16s8sI", data)
-    assert (magic, found_kind) == (b"BKLG", kind) and version in (1, 2)
+    assert (magic, found_kind) == (b"BKLG", kind) and version in (1, 2, 3)
     assert xxh3_128_digest(data[: 34 + size]) == data[34 + size : 50 + size]
     return data[34 : 34 + size]
 

@@ -16,6 +16,7 @@ from bucketlog.errors import Corrupt, Error, InvalidInput
 T = TypeVar("T")
 
 FORMAT_VERSION: Final = 2
+NEWEST_FORMAT: Final = 3  # that this release reads
 NO_LINEAGE: Final = bytes(8)
 MAX_EXPANDED_BYTES: Final = 256 << 20
 
@@ -69,8 +70,8 @@ def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     end = _HEADER.size + size
     if xxh3_128_digest(memoryview(data)[:end]) != data[end : end + _CHECKSUM_BYTES]:
         raise Corrupt(f"the {name} fails its checksum")
-    if not 1 <= version <= FORMAT_VERSION:
-        raise Error(f"this store uses format {version}, and this bucketlog reads {FORMAT_VERSION}. Upgrade bucketlog.")
+    if not 1 <= version <= NEWEST_FORMAT:
+        raise Error(f"this store uses format {version}, and this bucketlog reads {NEWEST_FORMAT}. Upgrade bucketlog.")
     if found_kind != kind:
         raise Corrupt(f"the object is not a {name}")
     return Envelope(store_id, lineage, data[_HEADER.size : end], version)

@@ -43,8 +43,8 @@ _MARKED: Final = 4  # the body holds every change, and the frame ends with a `ke
 _NO_SYSTEM_KEYS: Final = 8
 _CARRIES_ALL: Final = 16
 _SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
-_NO_WAIT: Final = 64  # its writes are saved without waiting for its spare
-_FOLLOWS_SPARES: Final = 128  # every unsealed round before it has a spare; for a recovery's, no later round had one
+_NO_WAIT: Final = 64  # it leaves the store not waiting for spares
+_FOLLOWS_SPARES: Final = 128  # the store waited, so all before it have spares; if a recovery's, no later one had
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
@@ -130,7 +130,11 @@ class Frame(Struct, frozen=True, gc=False):
 
     @property
     def waits_for_spare(self) -> bool:
-        """The store's setting as of this round, so that whoever reads a verdict here knows when to report it."""
+        """Whether the store waits before it or after it. A recovery that lacks this round goes by the old setting."""
+        return self.follows_spares or self.leaves_wait_on
+
+    @property
+    def leaves_wait_on(self) -> bool:
         return not self.flags & _NO_WAIT
 
     @property

@@ -23,6 +23,7 @@ from bucketlog.tuning import Tuning
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
 HEADER_ROOM: Final = 288  # for the longest header, in its envelope
+RECOVERY_INDEX_FORMAT: Final = 3  # releases that do not check a recovery's end mark refuse it
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -93,8 +94,22 @@ class Head(Struct, frozen=True):
     def encode(self) -> bytes:
         ids, index = (self.position.store_id, self.position.lineage), pack(self.index)
         header = self._header(_front_bytes(index))
-        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index)
+        index_format = RECOVERY_INDEX_FORMAT if self.needs_end_mark else FORMAT_VERSION
+        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index, index_format)
         return b"".join([front.ljust(header.frames_at, b"\0"), *(each.data for each in self.frames), header.trailer()])
+
+    @property
+    def recovered_end(self) -> Position | None:
+        """The old log's last position, if the last round is a recovery's."""
+        if not (self.frames and self.frames[-1].is_reset):
+            return None
+        lineage = self.index.lineages[-1]
+        return lineage.fork if lineage.cause == "recover" and lineage.commit == self.position.commit else None
+
+    @property
+    def needs_end_mark(self) -> bool:
+        """Whether it is a recovery's that counts only if the old log has taken no further round."""
+        return self.recovered_end is not None and self.frames[-1].follows_spares
 
     def replay_bytes(self) -> int:
         """What a join must replay after the newest snapshot, attachments included."""

@@ -12,7 +12,7 @@ from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.places import is_end_mark, recovery_mark, stop_notice
+from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import Position
 from bucketlog.replica.late_uploads import get_start
 from bucketlog.replica.reader import HEAD_TIMEOUT_S
@@ -38,8 +38,8 @@ async def has_round_after(client: BucketClient, last: Position) -> bool:
 async def is_overtaken(client: BucketClient, head: Head) -> bool:
     """Whether it is a recovery's, and the old log took a round that the recovery never saw. It only reads."""
     return bool(
-        (fork := _recovered_end(head))
-        and head.frames[-1].follows_spares
+        (fork := head.recovered_end)
+        and head.needs_end_mark
         and not await client.listed(names.opened(head.position.lineage))
         and await has_round_after(client, fork)
     )
@@ -47,11 +47,11 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
 
 async def settle_recovery(client: BucketClient, head: Head) -> bool:
     """If it is a recovery's, which may have been killed just after its swap, store the mark. False if overtaken."""
-    if not (fork := _recovered_end(head)):
+    if not (fork := head.recovered_end):
         return True
     at = head.position
     key, mark = names.spare_after(fork), recovery_mark(at.round - 1)
-    if head.frames[-1].follows_spares and not isinstance(await get_start(client, names.opened(at.lineage), 1), Fetched):
+    if head.needs_end_mark and not isinstance(await get_start(client, names.opened(at.lineage), 1), Fetched):
         return await client.swap(key, mark, CREATE) is None or not await is_overtaken(client, head)
     # One try, since the recovery may have done without that very object.
     await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
@@ -59,12 +59,4 @@ async def settle_recovery(client: BucketClient, head: Head) -> bool:
 
 
 def overtaken_notice(round: int) -> bytes:
-    return stop_notice(round, "was a recovery's, which a write overtook")
-
-
-def _recovered_end(head: Head) -> Position | None:
-    """The old log's last position, if the last round is a recovery's."""
-    if not (head.frames and head.frames[-1].is_reset):
-        return None
-    lineage = head.index.lineages[-1]
-    return lineage.fork if lineage.cause == "recover" and lineage.commit == head.position.commit else None
+    return stop_notice(round, OVERTAKEN)

@@ -295,8 +295,8 @@ class Replica:
         if fresh := [frame for frame in found.frames if frame.round > self.known.round]:
             continues = self.latest and fresh[0].follows(self.latest[-1])
             self.latest = (self.latest + fresh if continues else fresh)[-_REMEMBERED_ROUNDS:]
-            if fresh[-1].waits_for_spare != self.known.waits_for_spares:
-                self.known = replace(self.known, waits_for_spares=fresh[-1].waits_for_spare)
+            if fresh[-1].leaves_wait_on != self.known.waits_for_spares:
+                self.known = replace(self.known, waits_for_spares=fresh[-1].leaves_wait_on)
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
         self.spares.note_seen(found.header.position, found.frames)
 

@@ -3,28 +3,47 @@
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, garbled
 from bucketlog.bucket.interface import Unknown, Version
-from bucketlog.checkout import read_collected_rounds
+from bucketlog.checkout import is_overtaken, read_collected_rounds
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.resets.standing import sound_head
+from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, backup_head
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.resets.standing import Standing, sound_head
+
+
+def may_hide_a_lost_head(found: Standing, held: Position) -> bool:
+    """If it is missing or damaged, or a recovery's work, since that may have landed on a `head` which it never saw."""
+    if found.forward:
+        return found.forward.round >= held.round + RECOVERY_GAP
+    if found.is_backup:
+        return found.head is None  # `recover --to` reserves a place so
+    return found.is_missing or not found.body.startswith(STOP_NOTICE) or OVERTAKEN.encode() in found.body
 
 
 async def last_replaced_head(client: BucketClient, store_id: bytes, history_round: int) -> bytes:
     """The newest old version that is sound, if it is this store's and no collection has passed it. Otherwise empty.
 
-    Those before it are never read: they add only what the store has erased, or has gone on without.
+    Those before it are never read: they add only what the store has erased, or has gone on without. What a recovery
+    stored before it failed does not count as a version.
     """
     body, what = b"", f"list the old versions of {client.bucket.url}/head, which takes s3:ListBucketVersions"
     for version in await client.until_answered(
         Action.PROBE, what, lambda: client.bucket.old_versions(names.HEAD, timeout_s=client.request_timeout_s)
     ):
-        if body := await _read(client, version):
+        if (found := await _read(client, version)) and not await _is_of_a_failed_recovery(client, store_id, found):
+            body = found
             break
     if kind_of(body) != Kind.FRONT or (at := HeadBytes(body).header.position).store_id != store_id:
         return b""
     return body if at.round > max([history_round, *await read_collected_rounds(client, store_id)]) else b""
+
+
+async def _is_of_a_failed_recovery(client: BucketClient, store_id: bytes, body: bytes) -> bool:
+    if kind_of(body) == Kind.FRONT:
+        return await is_overtaken(client, HeadBytes(body).whole())
+    return body == backup_head(store_id)
 
 
 async def _read(client: BucketClient, version: Version) -> bytes:

@@ -61,7 +61,7 @@ from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
-from bucketlog.resets.old_heads import last_replaced_head
+from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
@@ -355,7 +355,7 @@ class _Recovery:
     def _waits_for_spares(self) -> bool:
         """The store's setting as far as the local copy has come, and so the rule for the round after that."""
         frames = self._checkout.recent_frames()
-        return not frames or frames[-1].waits_for_spare
+        return not frames or frames[-1].leaves_wait_on
 
     async def _require_no_late_round(self, client: BucketClient, found: Standing, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
@@ -404,11 +404,6 @@ class _Recovery:
         found = await examine(client)
         if found.head and found.head.position == head.position:
             await client.swap(names.HEAD, overtaken_notice(head.position.round), found.replaces)
-        elif found.head and found.head.position.lineage == head.position.lineage:
-            raise Diverged(
-                f"An older release has written to {client.bucket.url} since it was recovered without a write that "
-                "came meanwhile. The checkout that made that write still has it."
-            )
         raise _Overtaken(_late_write(client.bucket.url))
 
     async def _stop_if_emptied(self, found: Standing) -> Standing:
@@ -636,9 +631,7 @@ class _Recovery:
         """The old version of `head` at each place that may have lost one, and why any could not be read."""
         replaced, failure = {}, None
         for place in places:
-            found = place.found
-            is_stopped = found.body.startswith(STOP_NOTICE) and not found.is_missing
-            if not (found.forward or found.is_backup or place.copy_of or is_stopped):
+            if not place.copy_of and may_hide_a_lost_head(place.found, self._checkout.position):
                 await self._go_to(place)
                 try:
                     replaced[place] = await last_replaced_head(
