@@ -1,14 +1,18 @@
 """In a store that waits for its spares, an old `head` comes back and takes a write."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from copies.places import recover_to
 from copies.test_left_out import idle
 from upkeep_helpers import joined_records
 
-from bucketlog import Diverged, OutcomeUnknown
-from bucketlog_lab.simulation import virtual
+from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.protocol.head import CombinerInfo
+from bucketlog.writer.machine import Machine
+from bucketlog_lab.simulation import records, virtual
+from bucketlog_lab.simulation.scenario import simulate
 from bucketlog_lab.simulation.world import World
 
 
@@ -65,3 +69,88 @@ async def test_the_old_head_takes_no_write_after_a_recovery_that_was_killed_befo
         await old.db.put("forked", 1)
     await recover_to(old, None)
     assert set(await joined_records(world)) == {"first", "saved"}
+
+
+async def swap_and_die(world, head, node, write):
+    """That `head` comes back and takes the write. Its maker is killed before it can store a spare, or find one."""
+    world.bucket.write("head", head)
+    spare = world.bucket.inject("hold", "PUT", "lineages/", client=node.name)
+    node.spawn(write)
+    await spare.reached()
+    node.crash()
+
+
+async def saved_unknowingly(world, saver, builder):
+    """Gives the saver's call, paused before it hears of its swap, on which the builder has gone on."""
+    reply = world.bucket.inject("hang_reply", "PUT", "head", client=saver.name)
+    writing = saver.spawn(saver.db.put("saved", 1))
+    await reply.reached()
+    saver.pause()
+    await asyncio.sleep(0.1)
+    await builder.db.put("later", 1)
+    world.bucket.heal()
+    return writing
+
+
+@virtual
+async def test_a_rival_round_does_not_prove_that_a_write_never_landed(world):
+    (saver, builder, rival), head = await in_step(world, "saver", "builder", "rival")
+    writing = await saved_unknowingly(world, saver, builder)
+    await swap_and_die(world, head, rival, rival.db.put("unsaved", 1))
+    saver.resume()
+    with pytest.raises(OutcomeUnknown):
+        await writing
+    await recover_to(builder, None, discard=True)
+    assert set(await joined_records(world)) == {"first", "saved", "later"}
+
+
+@virtual
+async def test_a_cancellation_in_a_rival_round_settles_no_outcome(world):
+    (saver, builder, rival, asker), head = await in_step(world, "saver", "builder", "rival", "asker")
+    await saved_unknowingly(world, saver, builder)
+    id = id_under_way(saver)
+    await swap_and_die(world, head, rival, rival.db.outcome(id))
+    with pytest.raises(OutcomeUnknown, match="two writes"):
+        await asker.db.outcome(id)
+
+
+@virtual
+async def test_keys_that_only_read_learn_an_outcome_once_its_round_has_a_spare(world):
+    (builder, maker, reader), head = await in_step(world, "builder", "maker", "reader")
+    await swap_and_die(world, head, maker, maker.db.put("k", 1))
+    world.bucket.inject("denied", "PUT", client="reader")
+    with pytest.raises(OutcomeUnknown):
+        await reader.db.outcome(id_under_way(maker))
+    await builder.db.put("later", 1)
+    assert (await reader.db.outcome(id_under_way(maker))).saved
+
+
+@virtual
+async def test_a_precondition_is_not_judged_by_a_rival_round(world):
+    (saver, rival, writer), head = await in_step(world, "saver", "rival", "writer")
+    await saver.db.put("saved", 1)
+    with mock.patch.object(Machine, "_terms", lambda *_: CombinerInfo(b"combiner")):  # so that the writer posts
+        await swap_and_die(world, head, rival, rival.db.put("free", 1))
+    with pytest.raises(Unavailable, match="two writes"):
+        await writer.db.commit(put={"free": 2}, expect={"free": 0})
+
+
+@virtual
+async def test_a_write_is_not_sent_while_its_refusal_waits_for_a_spare(world):
+    (maker, writer), _ = await in_step(world, "maker", "writer")
+    with mock.patch.object(Machine, "_terms", lambda *_: CombinerInfo(b"combiner")):
+        await maker.db.put("free", 1)
+    with pytest.raises(Conflict):
+        await writer.db.commit(put={"free": 2}, expect={"free": 0})
+    assert world.bucket.count("PUT", "inbox/", "writer") == world.bucket.count("PUT", "head", "writer") == 0
+
+
+def id_under_way(node):
+    [write] = node.db._checkout._doubts.under_way.writes
+    return write.id.hex()
+
+
+def test_a_write_whose_checkout_reads_a_rival_round_is_not_called_refused():
+    disaster = {"is_like_minio": True, "loses_bucket": True, "relocates": False, "waits_for_spares": True}
+    result = simulate(460, only=list(records.ACTIVITIES), fault_phase_s=6, **disaster)
+    assert "refused write applied" not in {violation.rule for violation in result.violations}

@@ -9,6 +9,7 @@ The argument has four steps.
 3. No reply ends the doubt, since a PUT that timed out may still land and a 412 may follow our own success. Only the
    log does. `read` takes it round by round, each chained to the last, until one holds the decision or that last
    round has passed without it. A new id is drawn only then, so at most one id of a write is ever alive.
+   Only a confirmed round counts, since any other may be the rival of one that holds the write.
 4. A write that must end while in doubt proposes to cancel its id, and whichever is decided first stands. If the log
    cannot be read in time either, the write ends unknown.
 """
@@ -71,6 +72,7 @@ class WriteState:
         self.cancelled_id = b""  # by another write, perhaps in a round that this one never reads
         self.is_errand = False  # it is none of the caller's writes, so no error names it
         self.seen: Position | None = None  # the log holds no decision on `id` up to here
+        self._confirmed_round = 0  # the last of those rounds that is known to be confirmed
         self._exposures: list[int] = []  # for each request that may have been sent, the last round that it could reach
         self.decision: Decision | None = None
         self.error: Error | None = None  # why it was withdrawn or given up
@@ -95,6 +97,11 @@ class WriteState:
     def exposed_through(self) -> int:
         """The last round in which something already sent could be decided."""
         return max(self._exposures, default=0)
+
+    @property
+    def seems_dead(self) -> bool:
+        """Whether nothing of it can land, if the round at `seen` is confirmed."""
+        return self.may_land and self.seen is not None and self.seen.round >= self.exposed_through
 
     @property
     def has_ended(self) -> bool:
@@ -129,13 +136,23 @@ class WriteState:
         return undo
 
     def read(self, frame: Frame) -> None:
-        """Take in a round of the log. Any but the one that follows `seen` says nothing."""
+        """Take in a confirmed round of the log. Any but the one that follows `seen` says nothing."""
         if self.may_land and self.seen and frame.follows(self.seen):
             if decision := frame.decision_on(self.id):
                 self.decide(decision)
             else:
                 self.seen = frame.position(self.seen.store_id)
-                self._note_if_dead()
+                self.note_confirmed(frame.round)
+
+    def read_unconfirmed(self, frame: Frame) -> None:
+        """It proves nothing, but lets the write be sent again under the same id."""
+        if self.may_land and self.seen and frame.follows(self.seen) and not frame.decision_on(self.id):
+            self.seen = frame.position(self.seen.store_id)
+
+    def note_confirmed(self, round: int) -> None:
+        """For a round that it has read."""
+        self._confirmed_round = round
+        self._note_if_dead()
 
     def decide(self, decision: Decision | None) -> None:
         """None if the log shows that its id never was decided, and never can be."""
@@ -155,7 +172,7 @@ class WriteState:
             self._on(_Event.GIVEN_UP)
 
     def _note_if_dead(self) -> None:
-        if self.seen and self.seen.round >= self.exposed_through:
+        if self.seen and self._confirmed_round >= self.exposed_through:
             self._on(_Event.PROVEN_DEAD)
 
     def _on(self, event: _Event) -> None:

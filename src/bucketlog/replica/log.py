@@ -13,6 +13,7 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.confirmation import Confirmer
@@ -63,6 +64,19 @@ class Log:
             with suppress(Error):
                 return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
         return await self.whole_head()
+
+    def is_confirmed(self, at: Position) -> bool:
+        """For a position that it has seen. False if only the bucket can tell."""
+        frame = self._held_round(at)
+        return at.round < self.replica.known.round or (frame is not None and not self.confirmer.must_wait_for(frame))
+
+    async def confirm(self, at: Position) -> None:
+        if self.is_confirmed(at):
+            return
+        if (frame := self._held_round(at)) and not frame.is_reset:
+            await self.confirmer.confirm(frame, frame.lineage)
+        else:
+            await self.confirmer.confirm_last(self.replica.known.head or await self.whole_head())
 
     async def _poll_until(self, is_done: Callable[[], bool], whole: bool) -> None:
         retry, denials = Retry(self._client.env), Denials(self._client, Action.READ)
@@ -142,6 +156,10 @@ class Log:
     async def close(self) -> None:
         await self.poller.close()
         self.replica.close()
+
+    def _held_round(self, at: Position) -> Frame | None:
+        frames = head.frames[-1:] if (head := self.replica.known.head) else self._held_rounds(at.round - 1)
+        return next((frame for frame in frames if frame.chain == at.chain), None)
 
     def _held_rounds(self, after: int) -> list[Frame]:
         latest = self.replica.latest

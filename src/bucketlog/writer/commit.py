@@ -16,7 +16,6 @@ from bucketlog.errors import (
     Error,
     HistoryGone,
     InvalidInput,
-    NotLive,
     OutcomeUnknown,
     Unavailable,
 )
@@ -30,7 +29,6 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.aliases import ProbeDenied
-from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
@@ -119,7 +117,7 @@ class Committer:
                     decision = await self._find_decision(id, head)
                 except HistoryGone as error:  # it may be undecided, so it must still be cancelled
                     decision, gone = None, error
-                if decision and decision.verdict <= Verdict.EDITED and decision.round == at.round:
+                if decision.round == at.round if decision else at.round >= window[-1]:
                     await self._confirm_newest(head)
         except TimeoutError:
             raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
@@ -136,14 +134,11 @@ class Committer:
         return decision
 
     async def _confirm_newest(self, head: Head) -> None:
-        """Its maker may have been cut off first. Whoever may not write can only say what `head` says."""
+        """Its maker may have been cut off first. Whoever may not write needs another to have stored its spare."""
         if head.format == FORMAT_VERSION and head.frames and self._log.confirmer.must_wait_for(head.frames[-1]):
-            try:
+            with suppress(ProbeDenied):
                 await self._replica.residence.examine(head.index)
-                await self._log.confirmer.confirm_last(head)
-            except (NotLive, ProbeDenied, Unconfirmed) as error:
-                if isinstance(error, Unconfirmed) and not self._client.was_denied:
-                    raise
+            await self._log.confirmer.confirm_last(head)
 
     async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:
         """The log holds no decision on it up to `seen`. Gives whichever comes first after that, if any does."""

@@ -46,7 +46,7 @@ class Writer:
         self._replica, self._poller = log.replica, log.poller
         self._work = Flag()
         self._replica.changed.relays.append(self._work)
-        self._pending = PendingWrites(log, local, env)
+        self._pending = PendingWrites(log, local, env, self._work)
         self.machine = Machine(env.tuning, env.random, env.now())
         self.rounds = Rounds(client, local, log, self._pending, self._work)
         self._children, self._listening = Children(), Children()
@@ -254,7 +254,7 @@ class Writer:
     def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:
         known, round_s = ahead or self._replica.known, self.rounds.large_round_s
         self._pending.ready((header := cast(HeadHeader, known.header)).position)
-        if not (writes := [write for write in writes if write.seen and not write.result.done()]):
+        if not (writes := [write for write in writes if write.may_be_sent]):
             return
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None

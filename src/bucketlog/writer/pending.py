@@ -17,6 +17,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
+from bucketlog.tasks import Flag
 from bucketlog.writer.lapses import require_fences
 from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import Errand
@@ -60,6 +61,7 @@ class Write(WriteState, Errand):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
+        self.refusal: Decision | None = None  # by the local copy at `seen`, which stands once that round is confirmed
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
@@ -71,6 +73,22 @@ class Write(WriteState, Errand):
     @property
     def is_guarded(self) -> bool:
         return self.request is not None and bool(self.request.expect or self.request.ranges)
+
+    @property
+    def may_be_sent(self) -> bool:
+        return self.seen is not None and self.refusal is None and not self.result.done()
+
+    @property
+    def needs_confirmation(self) -> bool:
+        """Of the round at `seen`. One that would only be sent again under its id need not wait for that."""
+        if not (self.seen and self.seems_dead):
+            return self.refusal is not None
+        return self.request is None or self.is_guarded or self.seen.round + 1 not in window_of(self.id)
+
+    def note_confirmed(self, round: int) -> None:
+        super().note_confirmed(round)
+        if self.refusal:
+            self.decide(self.refusal)
 
     def read(self, frame: Frame) -> None:
         had_ended = self.has_ended
@@ -102,10 +120,11 @@ class Write(WriteState, Errand):
 class PendingWrites:
     """Holds each write until a round gives its verdict, or it is given up."""
 
-    def __init__(self, log: Log, local: LocalCopy, env: Environment) -> None:
+    def __init__(self, log: Log, local: LocalCopy, env: Environment, work: Flag) -> None:
         self._log, self._replica = log, log.replica
         self._local = local
         self._env = env
+        self._work = work
         self._author = env.author()
         self._writes: list[Write] = []
         self._serial = env.random.getrandbits(24)
@@ -132,8 +151,9 @@ class PendingWrites:
         """Give writes their decisions from these rounds, or note that the rounds hold none."""
         writes = self.waiting()
         for frame in frames:
+            read = Write.read_unconfirmed if self._log.confirmer.must_wait_for(frame) else Write.read
             for write in writes:
-                write.read(frame)
+                read(write, frame)
 
     async def _confirm(self, frame: Frame) -> None:
         """Before any verdict is taken from it, or from the rounds before it."""
@@ -143,14 +163,15 @@ class PendingWrites:
             await self._log.confirmer.confirm(frame, seen.lineage if frame.is_reset else frame.lineage)
 
     async def read_decisions(self, through: Position) -> list[Write]:
-        """Gives the writes that were behind that position."""
+        """Gives the writes that were behind that position, or were waiting for a round to be confirmed."""
         behind: list[Write] = []
         while exposed := [w for w in self.waiting() if w.seen and w.may_land and w.seen.round < through.round]:
             behind += exposed
             after, oldest = min(((w.seen.round, w) for w in exposed if w.seen), key=lambda pair: pair[0])
             cause: Error = HistoryGone("The log no longer has the history that it was proposed to.")
+            last = min(through.round, max(oldest.exposed_through, after + 1))  # a successor confirms a round
             try:
-                async with aclosing(self._log.rounds(after, min(through.round, oldest.exposed_through))) as batches:
+                async with aclosing(self._log.rounds(after, last)) as batches:
                     async for frames in batches:
                         await self._confirm(frames[-1])
                         self._decide(frames)
@@ -158,6 +179,11 @@ class PendingWrites:
                 cause = error
             if oldest.seen and oldest.seen.round == after:
                 oldest.give_up(cause)
+        for write in self.waiting():
+            if write.seen and write.seen.round <= through.round and write.needs_confirmation:
+                await self._log.confirm(write.seen)
+                write.note_confirmed(write.seen.round)
+                behind.append(write)
         return behind
 
     def ready(self, at: Position) -> list[Write]:
@@ -165,7 +191,7 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
-            if write.stage is Stage.UNSENT and write.request:
+            if write.stage is Stage.UNSENT and write.request and not write.refusal:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
                 if write.seen == at and not write.request.lineage:
@@ -173,12 +199,16 @@ class PendingWrites:
                     write.is_lineage_guessed = not is_current
                 if is_current and write.seen == at and not write.large and write.request.has_preconditions():
                     self._refuse_if_unmet(write, write.request, at)
-        return [write for write in self.waiting() if write.seen == at]
+        return [write for write in self.waiting() if write.seen == at and write.may_be_sent]
 
     def _refuse_if_unmet(self, write: Write, request: Request, at: Position) -> None:
-        """At no cost, since nothing of it can land, and that head was confirmed after it began."""
+        """Without a round, since nothing of it can land, and that head was current after it began."""
         if (view := self._local.view()).position == at and (refusal := Judge(view, at).refusal(request)):
-            write.decide(Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1]))
+            write.refusal = Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1])
+            if self._log.is_confirmed(at):
+                write.note_confirmed(at.round)
+            else:
+                self._work.set()
 
     def _new_id(self, at: Position, dead_id: bytes) -> bytes:
         """Its window doubles, or a writer whose posts take longer than a window to arrive would never be heard."""
