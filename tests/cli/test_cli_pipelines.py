@@ -8,7 +8,7 @@ from cli.test_cli_runners import define, keys_that_hold, script, work_until_idle
 from shell import PATIENCE_S, next_event, until
 
 from bucketlog import Corrupt, InvalidInput, Unavailable
-from bucketlog.jobs.transcript import CHUNK_BYTES, FIRST_BYTES
+from bucketlog.jobs.output.transcript import CHUNK_BYTES, FIRST_BYTES
 
 SECRET = "hunter2-hunter2"
 

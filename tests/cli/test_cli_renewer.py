@@ -220,7 +220,8 @@ def test_a_signal_to_the_renewer_alone_costs_no_lease(cli, teammate, store, url,
     "trouble",
     [
         "sys.executable = '/nowhere/python'",
-        "import bucketlog.jobs.installation as it; it.Installation.has_changed = lambda _: os.path.exists('one')",
+        "from bucketlog.jobs.runner import installation as it\n"
+        "it.Installation.has_changed = lambda _: os.path.exists('one')",
         "from bucketlog.supervisor.renewer import shared_file as it\n"
         "it.Place.of = lambda id, bucket, of=it.Place.of: of(id, bucket.at(bucket.url + '-elsewhere'))",
     ],

@@ -11,13 +11,13 @@ import pytest
 from shell import COMMAND, PATIENCE_S, next_event, until
 from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
 
-from bucketlog.jobs.relay import _STALLED_S
+from bucketlog.jobs.output.relay import _STALLED_S
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 
 RESULT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT" """
 RUNNER_THAT_WAITS_FOR_ITS_READER = """
 import os, signal, bucketlog
-from bucketlog.jobs.relay import Relay
+from bucketlog.jobs.output.relay import Relay
 
 async def finish_at_ctrl_c(relay, finish=Relay.finish):
     os.kill(os.getpid(), signal.SIGINT)

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, prefix_end
 from bucketlog_lab.simulation import virtual

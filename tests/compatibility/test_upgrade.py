@@ -17,8 +17,8 @@ from upkeep_helpers import head_of, recover, until
 
 from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
 from bucketlog.protocol.format_1 import GUARD

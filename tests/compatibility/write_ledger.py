@@ -6,8 +6,8 @@ import sys
 from pathlib import Path
 
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger, manage
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys, ledger, manage
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation.loop import run
 from bucketlog_lab.simulation.world import World

@@ -7,7 +7,7 @@ import pytest
 
 from bucketlog.history.events import LineageChanged
 from bucketlog.history.feed import Feed
-from bucketlog.jobs import ledger
+from bucketlog.jobs.ledger import ledger
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -5,8 +5,8 @@ import asyncio
 from waiting import until_async
 
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.model import WorkControl
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation import true_time

@@ -6,8 +6,8 @@ import gc
 import pytest
 from job_world import Starts, outcomes, start_runner, until
 
-from bucketlog.jobs import keys
-from bucketlog.jobs.attempt import LiveAttempt
+from bucketlog.jobs.ledger import keys
+from bucketlog.jobs.runner.attempt import LiveAttempt
 from bucketlog.protocol.records import prefix_end
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual

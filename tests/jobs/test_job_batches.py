@@ -4,7 +4,7 @@ import pytest
 from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished, write_ids
-from bucketlog.jobs import manage
+from bucketlog.jobs.ledger import manage
 from bucketlog_lab.simulation import virtual
 
 

@@ -9,7 +9,7 @@ from schedule_world import ScheduleWorld
 
 from bucketlog import JobDefinition, Unavailable
 from bucketlog.bucket.timekeeping import PROOF_S
-from bucketlog.jobs import keys, ledger
+from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual

@@ -55,6 +55,6 @@ def test_a_bare_function_keeps_the_files_settings(tmp_path):
 
 
 def test_importing_the_package_loads_no_runner_code():
-    heavy = {"cronsim", "tomllib", "bucketlog.jobs.runner"}
+    heavy = {"cronsim", "tomllib", "bucketlog.jobs.runner.runner"}
     code = f"import bucketlog, sys; bucketlog.open; print({heavy} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"

@@ -7,8 +7,8 @@ from job_world import end_as_old_runner, holds_left, start_runner, until
 
 from bucketlog import Conflict, InvalidInput
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import holds, keys, ledger, submit
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import holds, keys, ledger, submit
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual

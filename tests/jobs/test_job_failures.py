@@ -9,9 +9,9 @@ from job_world import Starts, outcomes, start_runner, until
 
 from bucketlog import Conflict, DiskError, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import holds, keys
-from bucketlog.jobs.board import Board
-from bucketlog.jobs.chores import Chores
+from bucketlog.jobs.ledger import holds, keys
+from bucketlog.jobs.runner.board import Board
+from bucketlog.jobs.runner.chores import Chores
 from bucketlog.leases.election import SweeperElection
 from bucketlog.protocol import documents
 from bucketlog_lab.simulation import true_time, virtual

@@ -7,7 +7,7 @@ import pytest
 from job_world import start_runner, until
 
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs.runner import Runner
+from bucketlog.jobs.runner.runner import Runner
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time
 from bucketlog_lab.simulation.loop import run

@@ -5,7 +5,7 @@ import sys
 
 LATE_IMPORTS = """
 import ast, inspect, sys
-from bucketlog.jobs import installation
+from bucketlog.jobs.runner import installation
 
 installation.load()
 for name, module in list(sys.modules.items()):

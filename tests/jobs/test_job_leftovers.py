@@ -7,7 +7,7 @@ from job_world import Starts, apply_and_start, start_runner, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout.turns import TICKETS, Turn
-from bucketlog.jobs import keys
+from bucketlog.jobs.ledger import keys
 from bucketlog.leases.line import WAITERS
 from bucketlog.maintenance import leftovers
 from bucketlog.protocol.records import prefix_end

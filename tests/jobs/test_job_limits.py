@@ -11,9 +11,9 @@ from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import InvalidInput, write_ids
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger, limits
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.holds import Limit
+from bucketlog.jobs.ledger import keys, ledger, limits
+from bucketlog.jobs.ledger.holds import Limit
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation.loop import run, true_time

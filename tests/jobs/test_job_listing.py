@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from bucketlog import Attempt
-from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.ledger import JobClaim, JobRecord
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.ledger import JobClaim, JobRecord
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual

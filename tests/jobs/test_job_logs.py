@@ -3,8 +3,8 @@ import asyncio
 from job_world import start_runner, until
 
 from bucketlog.history.outputs import wrap_chunk
-from bucketlog.jobs import output
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.output import output
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import run

@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from bucketlog.jobs.masking import Masker, Secrets, secrets_in
+from bucketlog.jobs.output.masking import Masker, Secrets, secrets_in
 
 
 def text(least, most):

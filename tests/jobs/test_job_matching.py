@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from job_world import start_runner, until
 
-from bucketlog.jobs import custody
+from bucketlog.jobs.runner import custody
 from bucketlog_lab.simulation import true_time, virtual
 
 

@@ -11,10 +11,11 @@ import msgspec
 import pytest
 
 from bucketlog import Conflict
-from bucketlog.jobs import chores, holds, keys, ledger, limits, manage, submit
-from bucketlog.jobs.holds import HoldsEdit, Limit
-from bucketlog.jobs.ledger import JobClaim, JobRecord
-from bucketlog.jobs.states import MOVES, STORED_AS, Move, Stage
+from bucketlog.jobs.ledger import holds, keys, ledger, limits, manage, submit
+from bucketlog.jobs.ledger.holds import HoldsEdit, Limit
+from bucketlog.jobs.ledger.ledger import JobClaim, JobRecord
+from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
+from bucketlog.jobs.runner import chores
 from bucketlog.protocol.judge import derive
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end

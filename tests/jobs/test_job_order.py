@@ -7,9 +7,9 @@ from job_world import outcomes, start_runner, until
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import limits
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.holds import Limit
+from bucketlog.jobs.ledger import limits
+from bucketlog.jobs.ledger.holds import Limit
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -7,7 +7,7 @@ from job_world import apply_and_start, start_runner, until
 
 from bucketlog import InvalidInput, Limit
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import holds, keys, ledger, routes
+from bucketlog.jobs.ledger import holds, keys, ledger, routes
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import true_time, virtual
 

@@ -12,7 +12,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog import aio
-from bucketlog.jobs import relay as relaying
+from bucketlog.jobs.output import relay as relaying
 from bucketlog.supervisor.children import _DeadlineRelay
 
 TIMEOUT_S = 1

@@ -43,7 +43,7 @@ def test_a_lost_blocks_program_stays_refused_once_its_holder_calls_exec_and_take
 def test_a_write_that_has_blocked_a_runners_loop_from_a_jobs_end_until_its_deadline_is_saved(outcomes):  # noqa: F811
     main = """
     import time
-    from bucketlog.jobs.custody import Custody
+    from bucketlog.jobs.runner.custody import Custody
     from bucketlog.leases import releases
     commit_end, releases._LONGEST_WAIT_S = Custody._commit_end, 3
 

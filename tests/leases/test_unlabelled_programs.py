@@ -324,7 +324,7 @@ def test_a_write_that_one_release_refuses_does_not_wait_for_another_that_it_bloc
 @pytest.mark.parametrize(("is_cancelled", "outcome"), [(False, "saved"), (True, "refused")])
 def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_commit(outcomes, is_cancelled, outcome):
     main = f"""
-    from bucketlog.jobs.custody import Custody
+    from bucketlog.jobs.runner.custody import Custody
     from bucketlog.leases import releases
     commit_end, cancels, releases._LONGEST_WAIT_S = Custody._commit_end, ["j"] * {is_cancelled}, 3
 

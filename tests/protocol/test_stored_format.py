@@ -17,8 +17,9 @@ import pytest
 
 from bucketlog.checkout import turns
 from bucketlog.errors import Corrupt, LeaseHeld
-from bucketlog.jobs import keys, ledger, model
-from bucketlog.jobs.ledger import Capabilities
+from bucketlog.jobs import model
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.leases import election, expiry, grants, notes, parents
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database

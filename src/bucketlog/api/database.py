@@ -310,7 +310,7 @@ class AsyncDatabase(AsyncWrites):
         leaves them as they are. What is too much for one commit takes several.
         """
         from bucketlog.history.revert import Revert
-        from bucketlog.jobs.listing import submitted_in
+        from bucketlog.jobs.ledger.listing import submitted_in
 
         require_commit_number(commit, "commit to revert")
         message = require_message(message)
@@ -467,7 +467,7 @@ class AsyncDatabase(AsyncWrites):
         Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
         """
         from bucketlog.jobs.definitions import find_definitions
-        from bucketlog.jobs.runner import work
+        from bucketlog.jobs.runner.runner import work
 
         with running_jobs():
             return await work(
@@ -626,7 +626,7 @@ class AsyncDatabase(AsyncWrites):
 
         Jobs that were submitted with the undone records are cancelled.
         """
-        from bucketlog.jobs.manage import UndoneJobs
+        from bucketlog.jobs.ledger.manage import UndoneJobs
         from bucketlog.resets.rewind import rewind
 
         require_commit_number(to, "commit to rewind to")
@@ -691,7 +691,7 @@ class AsyncDatabase(AsyncWrites):
         It waits until no lease is held and no job is running, and calls `on_wait` with the holders at each look.
         After `wait` seconds it raises `LeaseHeld`. With `force` it does not wait, and they lose their leases.
         """
-        from bucketlog.jobs.schedules import unapplied_names
+        from bucketlog.jobs.schedules.schedules import unapplied_names
         from bucketlog.maintenance.upgrade import Upgrader
 
         upgrader, limit_s, tell = Upgrader(self._checkout), wait_s(wait), on_wait or len

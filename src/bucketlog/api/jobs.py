@@ -21,7 +21,7 @@ from bucketlog.protocol.proposals import Request
 if TYPE_CHECKING:
     from datetime import datetime
 
-    from bucketlog.jobs.manage import JobEdit
+    from bucketlog.jobs.ledger.manage import JobEdit
     from bucketlog.jobs.model import Job, Output, Submission, When
 
 
@@ -50,9 +50,9 @@ class AsyncJobLedger:
         """
         from msgspec.structs import replace
 
-        from bucketlog.jobs import keys, ledger
-        from bucketlog.jobs import submit as submissions
-        from bucketlog.jobs.queues import Survey
+        from bucketlog.jobs.ledger import keys, ledger
+        from bucketlog.jobs.ledger import submit as submissions
+        from bucketlog.jobs.ledger.queues import Survey
 
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
@@ -88,9 +88,9 @@ class AsyncJobLedger:
         id_prefix: str | None = None,
     ) -> builtins.list[Job]:
         """Oldest first. A limit keeps the newest."""
-        from bucketlog.jobs.listing import list_jobs, read_whole_ledger
+        from bucketlog.jobs.ledger.listing import list_jobs, read_whole_ledger
+        from bucketlog.jobs.ledger.queues import Survey
         from bucketlog.jobs.model import require_id_prefix
-        from bucketlog.jobs.queues import Survey
 
         checkout = self._database._checkout
         require_limit(limit)
@@ -115,19 +115,20 @@ class AsyncJobLedger:
         With `follow` it goes on until the job has ended. Raises `InvalidInput` if the ledger does not hold the job.
         """
         from bucketlog.jobs.model import require_id
-        from bucketlog.jobs.transcript import OutputReader
+        from bucketlog.jobs.output.transcript import OutputReader
 
         reader = OutputReader(self._database._checkout, partial(self._load, require_id(id), max_staleness=0), follow)
         return AsyncListing(self._database, reader.next_batch, None)
 
     async def _in_full(self, job: Job | None) -> Job | None:
-        from bucketlog.jobs.output import with_output
+        from bucketlog.jobs.output.output import with_output
 
         return job and await with_output(self._database._checkout, job)
 
     async def _load(self, id: str, max_staleness: float | None) -> Job | None:
-        from bucketlog.jobs import ledger, model
-        from bucketlog.jobs.queues import Survey
+        from bucketlog.jobs import model
+        from bucketlog.jobs.ledger import ledger
+        from bucketlog.jobs.ledger.queues import Survey
 
         checkout = self._database._checkout
         id = model.require_id(id)
@@ -150,14 +151,14 @@ class AsyncJobLedger:
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""
-        from bucketlog.jobs.manage import cancel
+        from bucketlog.jobs.ledger.manage import cancel
 
         return await self._change(id, cancel)
 
     @ordered
     async def retry(self, id: str) -> Job | None:
         """Make a failed, lost or cancelled job pending again."""
-        from bucketlog.jobs.manage import retry
+        from bucketlog.jobs.ledger.manage import retry
 
         await self._wait_while_stopping(id)
         return await self._change(id, retry)
@@ -168,7 +169,9 @@ class AsyncJobLedger:
 
         The history keeps its arguments until that is collected. After `Unfinished`, call it again.
         """
-        from bucketlog.jobs import manage, model, output
+        from bucketlog.jobs import model
+        from bucketlog.jobs.ledger import manage
+        from bucketlog.jobs.output import output
 
         checkout = self._database._checkout
         id = model.require_id(id)
@@ -210,7 +213,7 @@ class AsyncJobLedger:
         With no `state`, it takes those that are pending, running, or cancelled by a dependency.
         `since` is Unix seconds or a datetime, and keeps the jobs that were submitted, started or ended from then on.
         """
-        from bucketlog.jobs.manage import cancel
+        from bucketlog.jobs.ledger.manage import cancel
 
         return await self._change_many(cancel, state, name, since, id_prefix, dry_run)
 
@@ -224,7 +227,7 @@ class AsyncJobLedger:
         dry_run: bool = False,
     ) -> builtins.list[Job]:
         """Like `cancel_many`. With no `state`, it takes jobs that are failed, lost, or cancelled by a dependency."""
-        from bucketlog.jobs.manage import retry
+        from bucketlog.jobs.ledger.manage import retry
 
         return await self._change_many(retry, state, name, since, id_prefix, dry_run)
 
@@ -238,7 +241,7 @@ class AsyncJobLedger:
         id_prefix: str | None,
         dry_run: bool,
     ) -> builtins.list[Job]:
-        from bucketlog.jobs.manage import Selection, change_many
+        from bucketlog.jobs.ledger.manage import Selection, change_many
         from bucketlog.jobs.model import require_id_prefix
 
         if (state, name, since, id_prefix) == (None,) * 4:
@@ -259,7 +262,7 @@ class AsyncJobLedger:
 
     async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], left_s: Callable[[], float]) -> Job | None:
         from bucketlog.history.sieve import Sieve
-        from bucketlog.jobs import keys
+        from bucketlog.jobs.ledger import keys
 
         checkout = self._database._checkout
         position = await checkout.sync()
@@ -277,7 +280,7 @@ class AsyncJobLedger:
     @ordered
     async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import model
-        from bucketlog.jobs.manage import changing
+        from bucketlog.jobs.ledger.manage import changing
 
         checkout = self._database._checkout
         id = model.require_id(id)

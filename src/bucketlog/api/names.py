@@ -57,8 +57,8 @@ if TYPE_CHECKING:
     from bucketlog.jobs.model import WorkControl as WorkControl
     from bucketlog.jobs.model import WorkEvent as WorkEvent
     from bucketlog.jobs.model import WorkReport as WorkReport
-    from bucketlog.jobs.schedule_changes import Schedule as Schedule
-    from bucketlog.jobs.schedule_changes import ScheduleChange as ScheduleChange
+    from bucketlog.jobs.schedules.schedule_changes import Schedule as Schedule
+    from bucketlog.jobs.schedules.schedule_changes import ScheduleChange as ScheduleChange
     from bucketlog.jobs.steering import Limit as Limit
     from bucketlog.jobs.steering import SettingChange as SettingChange
 
@@ -76,8 +76,8 @@ else:
         "WorkReport": "jobs.model",
         "JobDefinition": "jobs.definitions",
         "WorkControl": "jobs.model",
-        "Schedule": "jobs.schedule_changes",
-        "ScheduleChange": "jobs.schedule_changes",
+        "Schedule": "jobs.schedules.schedule_changes",
+        "ScheduleChange": "jobs.schedules.schedule_changes",
         "Limit": "jobs.steering",
         "SettingChange": "jobs.steering",
     }

@@ -162,7 +162,7 @@ async def recover_async(
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
     if the old place is live, and does not close it.
     """
-    from bucketlog.jobs.output import pruned_in
+    from bucketlog.jobs.output.output import pruned_in
     from bucketlog.resets.recovery import recover
 
     message = require_message(message)

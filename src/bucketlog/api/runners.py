@@ -22,7 +22,7 @@ class AsyncRunners:
 
     async def list(self) -> builtins.list[RunnerInfo]:
         """Calls the roll, which takes a commit, a PUT from each runner, and up to five polls."""
-        from bucketlog.jobs.roll_call import call
+        from bucketlog.jobs.runner.roll_call import call
 
         return await call(self._database._checkout)
 
@@ -30,7 +30,7 @@ class AsyncRunners:
     async def drain(self, name: str) -> builtins.list[str]:
         """Tell a runner to finish its jobs and exit, or with USER@HOST all of those there. Gives their names."""
         from bucketlog.jobs.model import MAX_ID_BYTES, require_label
-        from bucketlog.jobs.roll_call import draining, to_drain
+        from bucketlog.jobs.runner.roll_call import draining, to_drain
 
         checkout = self._database._checkout
         name = require_label(name, "runner's name", MAX_ID_BYTES)
@@ -48,8 +48,8 @@ class AsyncQueues:
 
     async def list(self) -> builtins.list[Queue]:
         """In the order of their names."""
-        from bucketlog.jobs.listing import read_whole_ledger
-        from bucketlog.jobs.queues import Survey
+        from bucketlog.jobs.ledger.listing import read_whole_ledger
+        from bucketlog.jobs.ledger.queues import Survey
 
         checkout, max_staleness = self._database._checkout, self._database._max_staleness
         return await read_whole_ledger(
@@ -66,8 +66,8 @@ class AsyncQueues:
 
     @ordered
     async def _set(self, name: str, is_paused: bool) -> bool:
+        from bucketlog.jobs.ledger.queues import pausing
         from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.queues import pausing
 
         checkout, plan = self._database._checkout, partial(pausing, require_label(name, "queue"), is_paused)
         return await checkout.update(plan, ambient_fences(checkout)) is not None

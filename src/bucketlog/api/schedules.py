@@ -14,7 +14,7 @@ from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
-    from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
+    from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
 
 
 class AsyncScheduleBook:
@@ -26,7 +26,7 @@ class AsyncScheduleBook:
 
     async def list(self) -> builtins.list[Schedule]:
         """In the order of their names."""
-        from bucketlog.jobs.schedule_changes import Planner
+        from bucketlog.jobs.schedules.schedule_changes import Planner
 
         checkout = self._database._checkout
         return await checkout.read(lambda view: Planner(checkout, view).listing(), self._database._max_staleness)
@@ -47,7 +47,7 @@ class AsyncScheduleBook:
         """
         from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.schedule_changes import change
+        from bucketlog.jobs.schedules.schedule_changes import change
 
         checkout = self._database._checkout
         if isinstance(names, str):
@@ -60,7 +60,7 @@ class AsyncScheduleBook:
     async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Submit none of its slots until it is resumed. None if the store has no such schedule."""
         from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.schedule_changes import change
+        from bucketlog.jobs.schedules.schedule_changes import change
 
         name = require_label(name, "job name")
         message = f"pause schedule {name}"
@@ -71,7 +71,7 @@ class AsyncScheduleBook:
     async def resume(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Go on from now, without the slots that passed meanwhile. None if the store has no such schedule."""
         from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.schedule_changes import change
+        from bucketlog.jobs.schedules.schedule_changes import change
 
         name = require_label(name, "job name")
         message = f"resume schedule {name}"

@@ -7,8 +7,8 @@ import msgspec
 
 from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import open_async
-from bucketlog.jobs.block_watch import Overdue
-from bucketlog.jobs.overdue import time_out
+from bucketlog.jobs.runner.block_watch import Overdue
+from bucketlog.jobs.runner.overdue import time_out
 from bucketlog.supervisor.renewer.shared_file import Place, SharedFile
 
 

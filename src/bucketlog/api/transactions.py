@@ -20,8 +20,8 @@ from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import Row, Writes
 
 if TYPE_CHECKING:
+    from bucketlog.jobs.ledger.submit import NewJobs
     from bucketlog.jobs.model import When
-    from bucketlog.jobs.submit import NewJobs
 
 
 _ROWS_AT_ONCE = 256
@@ -117,7 +117,7 @@ class Transaction:
         when: "When" = "done",
     ) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""
-        from bucketlog.jobs.submit import add_submission
+        from bucketlog.jobs.ledger.submit import add_submission
 
         job = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay}
         return add_submission(self._checkout, self._jobs, job | {"after": after, "when": when})
@@ -171,8 +171,8 @@ class Transaction:
         request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
         if not self._jobs:
             return request
-        from bucketlog.jobs import ledger
-        from bucketlog.jobs import submit as submissions
+        from bucketlog.jobs.ledger import ledger
+        from bucketlog.jobs.ledger import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
         latest = self._checkout.client.clock.latest()

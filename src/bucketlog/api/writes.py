@@ -119,7 +119,7 @@ class AsyncWrites:
         )
         if submit is None:
             return await self._save(request)
-        from bucketlog.jobs.submit import prepare, save_with
+        from bucketlog.jobs.ledger.submit import prepare, save_with
 
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 

@@ -12,10 +12,10 @@ from bucketlog.api.results import LeaseInfo, Status
 from bucketlog.checkout import LocalView
 from bucketlog.errors import Diverged, Error, Unavailable
 from bucketlog.history.events import Commit
-from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.listing import latest_failures, read_whole_ledger
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.listing import latest_failures, read_whole_ledger
+from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import Job
-from bucketlog.jobs.queues import Survey
 from bucketlog.leases.grants import open_grants
 from bucketlog.protocol.records import prefix_end, show_key
 

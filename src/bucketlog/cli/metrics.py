@@ -13,8 +13,8 @@ from bucketlog.cli import logs
 from bucketlog.cli.activity import count_leases, count_unfinished_jobs
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs.ages import Ages
+from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import Queue
-from bucketlog.jobs.queues import Survey
 
 _SURVEY_EVERY_S = 10.0
 _OUTAGE_S = 10.0

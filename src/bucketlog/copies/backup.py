@@ -28,7 +28,7 @@ from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, has_remains, original_of, require_format
 from bucketlog.copies.unlisted import require_listed, shared_outputs
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
-from bucketlog.jobs.output import of_pruned_jobs
+from bucketlog.jobs.output.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.maintenance.unfinished import uploads_among
 from bucketlog.protocol import divergence, names

@@ -31,7 +31,8 @@ from bucketlog.checkout import (
 )
 from bucketlog.copies.backup import Copier
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.jobs import keys, output
+from bucketlog.jobs.ledger import keys
+from bucketlog.jobs.output import output
 from bucketlog.leases import expiry
 from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure

@@ -7,8 +7,8 @@ from bucketlog.bucket.interface import Fetched
 from bucketlog.checkout import Checkout, LocalView
 from bucketlog.errors import Unavailable
 from bucketlog.history.outputs import END
-from bucketlog.jobs.listing import entries
-from bucketlog.jobs.output import prefix_of
+from bucketlog.jobs.ledger.listing import entries
+from bucketlog.jobs.output.output import prefix_of
 from bucketlog.tasks import in_lanes
 
 

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, LocalView, as_errand, naming_writes
 from bucketlog.errors import Error
-from bucketlog.jobs import holds, keys, ledger, limits, routes, submit
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
-from bucketlog.jobs.holds import limit_of
+from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
+from bucketlog.jobs.ledger.holds import limit_of
+from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE
-from bucketlog.jobs.queues import Survey
-from bucketlog.jobs.schedule_changes import Action, Planner
+from bucketlog.jobs.schedules.schedule_changes import Action, Planner
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end

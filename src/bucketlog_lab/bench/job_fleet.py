@@ -15,7 +15,7 @@ import msgspec
 
 from bucketlog import JobDefinition, OutcomeUnknown, RunningJob, Unavailable, WorkControl
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import ledger
+from bucketlog.jobs.ledger import ledger
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.job_starts import Start, result_key

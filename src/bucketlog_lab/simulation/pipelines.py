@@ -6,8 +6,8 @@ from typing import Any
 
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs import ledger, manage
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import ledger, manage
 from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.checker.events import Terms
 from bucketlog_lab.simulation import holding

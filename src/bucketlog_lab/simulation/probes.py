@@ -8,8 +8,8 @@ from unittest import mock
 
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.checkout.turns import Turn
-from bucketlog.jobs.chores import Chores
-from bucketlog.jobs.runner import Runner
+from bucketlog.jobs.runner.chores import Chores
+from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
 from bucketlog.protocol.answers import Answer

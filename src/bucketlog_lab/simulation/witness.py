@@ -8,9 +8,9 @@ import json
 from collections import defaultdict
 from functools import partial
 
-from bucketlog.jobs import ledger
-from bucketlog.jobs.keys import JOB
-from bucketlog.jobs.output import prefix_of
+from bucketlog.jobs.ledger import ledger
+from bucketlog.jobs.ledger.keys import JOB
+from bucketlog.jobs.output.output import prefix_of
 from bucketlog.leases.grants import lease_key
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of

@@ -14,7 +14,7 @@ async def surroundings(link, argument):
     return {
         "loop": type(asyncio.get_running_loop()).__name__,
         "collector": [gc.isenabled(), gc.get_freeze_count() > 1000, list(gc.get_threshold())],
-        "has_jobs": "bucketlog.jobs.runner" in sys.modules,
+        "has_jobs": "bucketlog.jobs.runner.runner" in sys.modules,
     }
 
 

@@ -19,17 +19,18 @@ from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
 from bucketlog.job_clock import Winding, current_clock
-from bucketlog.jobs import cron, holds, keys, ledger
-from bucketlog.jobs import manage as management
-from bucketlog.jobs import submit as submissions
-from bucketlog.jobs.attempt import LiveAttempt
-from bucketlog.jobs.custody import Custody
-from bucketlog.jobs.execution import Executor
-from bucketlog.jobs.hold_board import HoldBoard
-from bucketlog.jobs.holds import HoldsEdit
-from bucketlog.jobs.manage import UndoneJobs
-from bucketlog.jobs.masking import Masker
-from bucketlog.jobs.scheduler import Scheduler
+from bucketlog.jobs.ledger import holds, keys, ledger
+from bucketlog.jobs.ledger import manage as management
+from bucketlog.jobs.ledger import submit as submissions
+from bucketlog.jobs.ledger.holds import HoldsEdit
+from bucketlog.jobs.ledger.manage import UndoneJobs
+from bucketlog.jobs.output.masking import Masker
+from bucketlog.jobs.runner.attempt import LiveAttempt
+from bucketlog.jobs.runner.custody import Custody
+from bucketlog.jobs.runner.execution import Executor
+from bucketlog.jobs.runner.hold_board import HoldBoard
+from bucketlog.jobs.runner.scheduler import Scheduler
+from bucketlog.jobs.schedules import cron
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.expiry import Observations

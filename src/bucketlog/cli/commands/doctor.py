@@ -16,7 +16,7 @@ from bucketlog.cli.session import Session
 from bucketlog.environment import Environment, file_system_of
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
-from bucketlog.jobs.readiness import require_function, require_startable
+from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 from bucketlog.resets.standing import examine
 

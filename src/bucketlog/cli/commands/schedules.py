@@ -7,7 +7,7 @@ from bucketlog.api.database import AsyncDatabase
 from bucketlog.cli import text
 from bucketlog.cli.options import CONFIG, DRY_RUN, Option, takes
 from bucketlog.cli.session import Session
-from bucketlog.jobs.schedule_changes import Schedule, ScheduleChange
+from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
 from bucketlog.jobs.steering import Limit, SettingChange
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")

@@ -9,8 +9,8 @@ from statistics import median
 
 from bucketlog import Attempt, aio
 from bucketlog.api.database import checkout_of
-from bucketlog.jobs import keys, ledger
-from bucketlog.jobs.ledger import JobRecord
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.ledger import JobRecord
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.harness import BenchHarness

@@ -1,0 +1,154 @@
+"""Listing jobs. The ledger is in the order of ids, so the newest can be anywhere in it.
+
+An index by age would cost every checkout one more change for each job.
+Instead the stored bytes are searched for the text that a wanted job must have, and next to nothing is decoded.
+"""
+
+import heapq
+import math
+import re
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from typing import Final, TypeVar, get_args
+
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import InvalidInput
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
+from bucketlog.jobs.model import Job, JobState
+from bucketlog.protocol.records import Changes, prefix_end
+
+T = TypeVar("T")
+Age = tuple[float, str]  # when a job was submitted, and its id
+
+_CANDIDATES_AT_ONCE: Final = 200
+_END: Final = prefix_end(keys.JOB)
+
+
+class _Submitted(Struct, gc=False):
+    name: str
+    submitted_at: float
+    state: str = "pending"
+
+
+async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
+    """Off the loop, since a week of jobs would hold up renewals."""
+
+    async def read() -> T:
+        view = await checkout.read(lambda view: view, max_staleness_s)
+        return await checkout.env.offload(lambda: reader(view))
+
+    return await checkout.repairing(read)
+
+
+def require_state(state: str | None) -> None:
+    if state is not None and state not in get_args(JobState):
+        raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
+
+
+def list_jobs(
+    view: LocalView, state: str | None, name: str | None, limit: int | None, now: float, id_prefix: str = ""
+) -> list[Job]:
+    """Oldest first. A limit keeps the newest."""
+    require_state(state)
+
+    def wanted(found: Iterable[JobEntry | None]) -> Iterator[Job]:
+        named = (entry.show(now) for entry in found if entry and name in (None, entry.stored.name))
+        return (job for job in named if state in (None, job.state))
+
+    if limit is None and state != "running":
+        return sorted(wanted(entries(view, id_prefix)), key=_age)
+    # A claimed job's record does not tell its state, so those are all looked at.
+    claims = view.scan(start := keys.running_key(id_prefix), prefix_end(start))
+    claimed = {key.removeprefix(keys.RUNNING).decode() for key, _, _ in claims}
+    newest = heapq.nlargest(len(claimed) if limit is None else limit, wanted(_load(view, claimed)), key=_age)
+    if limit and state != "running":
+        search = _Search(view, name, state, limit, keys.job_key(id_prefix))
+        while ages := search.next_candidates():
+            loaded = ((age, ledger.load(view, age[1])) for age in sorted(ages, reverse=True) if age[1] not in claimed)
+            current = (entry for age, entry in loaded if entry and entry.stored.submitted_at == age[0])
+            found = {job.id: job for job in (*newest, *islice(wanted(current), limit))}
+            newest = heapq.nlargest(limit, found.values(), key=_age)
+            if len(newest) == limit:
+                search.raise_floor(_age(newest[-1]))
+    return newest[::-1]
+
+
+def failures(view: LocalView) -> Iterator[JobEntry]:
+    """The jobs that have ended as `failed` or `lost`."""
+    words = [b'"state":"failed"', b'"state":"lost"']
+    found = {key for key, _ in view.search(keys.JOB, _END, lambda data: words[0] in data or words[1] in data)}
+    return (
+        entry for entry in _load(view, map(_id, sorted(found))) if entry and entry.stored.state in ("failed", "lost")
+    )
+
+
+def latest_failures(view: LocalView, limit: int, now: float) -> list[Job]:
+    return [entry.show(now) for entry in heapq.nlargest(limit, failures(view), key=lambda entry: entry.version)]
+
+
+def submitted_in(changes: Changes) -> list[str]:
+    """The ids of the jobs that these changes add to the ledger."""
+    rows = zip(changes.keys, changes.values, strict=True)
+    jobs = ((key, ledger.decode(value, JobRecord)) for key, value in rows if value and key.startswith(keys.JOB))
+    return [_id(key) for key, job in jobs if job.is_as_submitted]
+
+
+class _Search:
+    """Finds every job of a name and a stored state that is newer than a rising floor, and some that are outdated."""
+
+    def __init__(self, view: LocalView, name: str | None, state: str | None, limit: int, start: bytes) -> None:
+        self._name, self._state, self._limit = name, state, limit
+        self._state_text = b"" if state in (None, "pending") else b'"state":' + ledger.encode(state)
+        self._name_text = b"" if name is None else b'"name":' + ledger.encode(name)
+        self._floor: Age = -math.inf, ""
+        self._is_recent: Callable[[bytes], object] = bool
+        self._rows = view.search(start, prefix_end(start), self._may_hold_one)
+
+    def _may_hold_one(self, data: bytes) -> object:
+        return self._state_text in data and self._name_text in data and self._is_recent(data)
+
+    def raise_floor(self, floor: Age) -> None:
+        self._floor = floor
+        if floor[0] >= 1:
+            # Fewer bytes of a record are "m" than are quotes, and a search stops at each first byte of its pattern.
+            self._is_recent = re.compile(f'mitted_at":(?:{_at_least(str(int(floor[0])))})'.encode()).search
+
+    def next_candidates(self) -> set[Age]:
+        """Empty once there are no more."""
+        ages: set[Age] = set()
+        for key, value in self._rows:
+            job = ledger.decode(value, _Submitted)
+            is_wanted = self._name in (None, job.name) and self._state in (None, job.state)
+            if is_wanted and (age := (job.submitted_at, _id(key))) > self._floor:
+                ages.add(age)
+                if len(ages) >= max(_CANDIDATES_AT_ONCE, self._limit):
+                    break
+        return ages
+
+
+def _at_least(digits: str) -> str:
+    """A pattern that matches the start of every whole number that is no smaller."""
+    pattern = ""
+    for digit in reversed(digits):
+        pattern = f"(?:{digit}{pattern}|[{int(digit) + 1}-9])" if digit != "9" else f"9{pattern}"
+    return rf"{pattern}|\d{{{len(digits) + 1}}}"
+
+
+def entries(view: LocalView, id_prefix: str) -> Iterator[JobEntry]:
+    for key, value, version in view.scan(start := keys.job_key(id_prefix), prefix_end(start)):
+        yield ledger.entry_of(view, _id(key), ledger.decode(value, JobRecord), version)
+
+
+def _load(view: LocalView, ids: Iterable[str]) -> Iterator[JobEntry | None]:
+    return (ledger.load(view, id) for id in ids)
+
+
+def _id(key: bytes) -> str:
+    return key.removeprefix(keys.JOB).decode()
+
+
+def _age(job: Job) -> Age:
+    return job.submitted_at, job.id

@@ -1,0 +1,135 @@
+"""Where pending jobs wait and why, and the order that pauses a queue."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.checkout import LocalView
+from bucketlog.jobs.ledger import keys, ledger, routes
+from bucketlog.jobs.ledger.holds import awaited_by, limit_of
+from bucketlog.jobs.ledger.keys import Lane
+from bucketlog.jobs.ledger.ledger import Capabilities, JobClaim, JobEntry
+from bucketlog.jobs.ledger.listing import failures
+from bucketlog.jobs.model import DEFAULT_QUEUE, Job, Queue
+from bucketlog.leases.grants import MAX_TTL_S, is_recovering
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Row, prefix_end
+
+_IDS_IN_A_REASON: Final = 3
+_HOLDS: Final = keys.UNMET, keys.LINES, keys.DELAYS
+
+
+def pausing(queue: str, is_paused: bool, view: LocalView) -> Request | None:
+    if bool(view.get(key := keys.pause_key(queue))) == is_paused:
+        return None
+    message = f"{'pause' if is_paused else 'resume'} queue {queue}"
+    return Request(ledger.writes_of({key: b"null" if is_paused else None}), message=message)
+
+
+class Survey:
+    """The runners and queues that the ledger shows at one position. A dead runner shows until others notice."""
+
+    def __init__(self, view: LocalView, now: float) -> None:
+        self._view, self._now = view, now
+        self._runner_reasons: dict[Lane, str] = {}
+        self._routes: dict[str, str | None] = {}
+
+    @cached_property
+    def claims(self) -> dict[str, JobClaim]:
+        """By the job's id."""
+        return {key.decode(): ledger.decode(value, JobClaim) for key, value, _ in self._under(keys.RUNNING)}
+
+    @cached_property
+    def runners(self) -> dict[str, str]:
+        """The hash of each one's capabilities."""
+        idle = {keys.runner_of(slot).decode(): ledger.decode(hash, str) for slot, hash, _ in self._under(keys.IDLE)}
+        return {claim.runner: claim.capabilities for claim in self.claims.values()} | idle
+
+    @cached_property
+    def capabilities(self) -> dict[str, Capabilities]:
+        """By hash, newest first."""
+        rows = sorted(self._under(keys.CAPABILITIES), key=lambda row: -row[2])
+        return {hash.decode(): ledger.decode(value, Capabilities) for hash, value, _ in rows}
+
+    def explained(self, job: Job) -> Job:
+        """With its name's queue if it has no other, and the reason why it is pending."""
+        job = replace(job, queue=job.queue or self.route_of(job.name))
+        return replace(job, reason=self._reason(job)) if job.state == "pending" else job
+
+    def route_of(self, name: str) -> str | None:
+        if name not in self._routes:
+            self._routes[name] = routes.queue_of(self._view, name, self.capabilities.values())
+        return self._routes[name]
+
+    def held(self) -> Iterator[JobEntry]:
+        """The pending jobs that runners cannot see. A hold may have outlived its job."""
+        ids = {key.rpartition(b"\x00")[2].decode() for prefix in _HOLDS for key, _, _ in self._under(prefix)}
+        pending = (job for job in self._load(ids) if job.stored.state == "pending" and not job.claim)
+        return (job for job in pending if not self._view.get(keys.waiting_key(job.stored.lane, job.id)))
+
+    def queues(self) -> list[Queue]:
+        counts: dict[str, Counter[str]] = defaultdict(Counter)
+        oldest: dict[bytes, tuple[int, str]] = {}  # by lane: the version and id of its first job that is due
+        for key, value, version in self._under(keys.WAITING):
+            lane, _, id = key.partition(b"\x00")
+            is_due = value.startswith(b"[0,") or ledger.decode(value, list[float])[0] <= self._now
+            counts[self._queue_of(keys.parse_lane(lane))]["ready" if is_due else "held"] += 1
+            if is_due and (lane not in oldest or version < oldest[lane][0]):
+                oldest[lane] = version, id.decode()
+        for kind, jobs in ("held", self.held()), ("running", self._load(self.claims)), ("failed", failures(self._view)):
+            for job in jobs:
+                counts[self._queue_of(job.stored.lane)][kind] += 1
+        waits: dict[str, float] = defaultdict(float)
+        for job in self._load(id for _, id in oldest.values()):
+            stored, queue = job.stored, self._queue_of(job.stored.lane)
+            times = stored.submitted_at, stored.due_at, stored.ready_at, *(each.ended_at for each in stored.attempts)
+            waits[queue] = max(waits[queue], round(self._now - max(filter(None, times)), 3))
+        for hash in self.runners.values():
+            for queue in self.capabilities[hash].queues if hash in self.capabilities else ():
+                counts[queue]["runners"] += 1
+        paused = {key.decode() for key, _, _ in self._under(keys.PAUSES)}
+        names = sorted(counts.keys() | paused)
+        return [Queue(name, name in paused, waits[name], **counts[name]) for name in names]
+
+    def _reason(self, job: Job) -> str:
+        view, lane = self._view, (job.name, job.queue, job.priority)
+        if ids := job.after and awaited_by(view, job.id):
+            more = len(ids) - _IDS_IN_A_REASON
+            named = ", ".join(map(repr, ids[:_IDS_IN_A_REASON])) + f" and {more:,} more" * (more > 0)
+            return f"It waits for {named} to {'be done' if job.when == 'done' else 'end'}."
+        if view.get(keys.unmet_key(job.id)):
+            return "It waits for a runner to see that its dependencies have ended."
+        if job.due_at and job.due_at > self._now:
+            return f"It waits for its {'next retry' if job.attempts else 'delay'}, in {job.due_at - self._now:,.0f} s."
+        if (limit := limit_of(view, job.name)) and not view.get(keys.permit_key(job.id)):
+            group = f" for each {limit.by!r}" if limit.by else ""
+            return f"It waits for its turn under the limit of {limit.most:,} at once{group}."
+        if lane not in self._runner_reasons:
+            self._runner_reasons[lane] = self._runner_reason(lane)
+        return self._runner_reasons[lane]
+
+    def _runner_reason(self, lane: Lane) -> str:
+        queue = self._queue_of(lane)
+        if self._view.get(keys.pause_key(queue)):
+            return f"The queue {queue!r} is paused."
+        if is_recovering(self._view):
+            return f"The store was recovered, so a runner must first wait {MAX_TTL_S:g} s for earlier leases to end."
+        present = [self.capabilities[hash] for hash in set(self.runners.values()) if hash in self.capabilities]
+        if any(each.can_do(lane) for each in present):
+            return "It waits for a free runner."
+        if any(lane[0] in each.jobs for each in present):
+            return f"No runner that defines {lane[0]!r} serves the queue {queue!r}."
+        return f"No runner that is up can start {lane[0]!r}."
+
+    def _queue_of(self, lane: Lane) -> str:
+        """One that was submitted without a queue has its name's."""
+        return lane[1] or self.route_of(lane[0]) or DEFAULT_QUEUE
+
+    def _load(self, ids: Iterable[str]) -> Iterator[JobEntry]:
+        return (entry for id in ids if (entry := ledger.load(self._view, id)))
+
+    def _under(self, prefix: bytes) -> Iterator[Row]:
+        return ((key[len(prefix) :], value, at) for key, value, at in self._view.scan(prefix, prefix_end(prefix)))

@@ -1,0 +1,1 @@
+"""What a job prints and returns, from its process to the bucket."""

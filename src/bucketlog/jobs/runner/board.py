@@ -1,0 +1,247 @@
+"""A runner's picture of what is waiting, running and idle, kept up from each round's changes.
+
+It only guides: every claim carries preconditions, so a picture that is behind costs a refusal and nothing more.
+"""
+
+import heapq
+import math
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import chain
+from typing import Final
+
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.keys import Lane
+from bucketlog.jobs.ledger.ledger import Capabilities
+from bucketlog.jobs.runner.delay_watch import Delay
+from bucketlog.jobs.runner.hold_board import HoldBoard
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import Entry, prefix_end
+
+LedgerChange = tuple[bytes, bytes | None, int]
+Waiting = tuple[Lane, int, float]  # lane, version, since when it has been due here
+Place = tuple[Lane, int]  # and the priority that it has here
+Slot = tuple[bytes, float]  # capabilities as stored, since when it has been idle here
+
+_REMEMBERED_LANES: Final = 20_000
+_DESERTION_GAP_S, _DESERTION_SPELL_S = 2.0, 0.75
+_DUE_AT_ONCE: Final = b"[0,"
+_KIND_AT: Final = len(keys.LEDGER)
+_KIND_BYTES: Final = _KIND_AT + 3
+_WAITING, _RUNNING, _IDLE, _MARK, _CAPABILITIES, _GRANT, _HOLDS = (
+    prefix[:_KIND_BYTES]
+    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.CAPABILITIES, keys.GRANTS, keys.HOLDS)
+)
+
+
+class Board:
+    """Jobs and slots are in the order of the log. Jobs that this runner cannot do are left out."""
+
+    def __init__(self, capabilities: Capabilities, definitions: Mapping[str, JobDefinition]) -> None:
+        self._priorities = {name: job.priority for name, job in definitions.items()}
+        self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
+        self.deserted_at = -math.inf  # when slots last kept leaving the line with no claim, though jobs were due
+        self._desertions = -math.inf, -math.inf  # the first and last of the latest spell
+        self._paused: frozenset[str] = frozenset()  # queues whose jobs are left out
+        self.change_capabilities(capabilities)
+        self._clear()
+
+    def change_capabilities(self, capabilities: Capabilities) -> None:
+        """The next `catch_up` starts afresh."""
+        self.capabilities = capabilities
+        self.position: Position | None = None
+        self._places: dict[bytes, Place | None] = {}
+        for name in self._priorities:  # now, rather than when the whole fleet meets them at midnight
+            self._place(keys.waiting_key((name, None, None), ""))
+
+    def _clear(self) -> None:
+        self.slots: dict[bytes, Slot] = {}
+        self.running: dict[bytes, bytes] = {}  # claims by key
+        self.orphans: dict[str, float] = {}  # claimed jobs whose grants have closed, and since when
+        self.marks: dict[bytes, Entry] = {}
+        self.marks_changed = True
+        self.holds = HoldBoard()
+        self._stored_capabilities: dict[bytes, Entry] = {}
+        self._known_capabilities: dict[bytes, Capabilities] = {}
+        self._levels: dict[int, dict[bytes, Waiting]] = {}  # due jobs by priority
+        self._busiest_level: dict[bytes, Waiting] = {}  # the last one that was needed
+        self._last_added: tuple[bytes, dict[bytes, Waiting], Waiting] = b"", {}, (("", None, None), 0, 0)
+        self._delayed: dict[bytes, int] = {}
+        self._due_times: list[tuple[float, int, bytes]] = []
+
+    def due_jobs(self) -> Iterator[tuple[bytes, Waiting]]:
+        due = chain.from_iterable(self._levels[level].items() for level in sorted(self._levels, reverse=True))
+        return (job for job in due if keys.waiting_id(job[0]) not in self.passed_over) if self.passed_over else due
+
+    @property
+    def due_count(self) -> int:
+        return sum(map(len, self._levels.values()))
+
+    @property
+    def first_due_since(self) -> float:
+        """Since when the job that has been due for longest has been so."""
+        return min((next(iter(level.values()))[2] for level in self._levels.values() if level), default=math.inf)
+
+    @property
+    def has_work(self) -> bool:
+        """Whether a job that this runner could do is due, or only waits for its time."""
+        is_waiting = self._delayed or any(self._levels.values())
+        return bool(is_waiting) or any(map(self.is_open, filter(None, self.holds.delays.values())))
+
+    @property
+    def next_due_at(self) -> float:
+        return self._due_times[0][0] if self._due_times else math.inf
+
+    def may_have_ties(self, id: str, view: LocalView) -> bool:
+        """It spares most completions a search, for which the copy would sort every recent change."""
+        return self.position != view.position or keys.job_key(id) in self.holds.ties
+
+    def lists_capabilities(self, hash: str) -> bool:
+        return keys.CAPABILITIES + hash.encode() in self._stored_capabilities
+
+    def unused_capabilities(self) -> list[tuple[bytes, int]]:
+        used = [ledger.decode(hash, str) for hash, _ in self.slots.values()]
+        used += [ledger.decode(claim, ledger.JobClaim).capabilities for claim in self.running.values()]
+        kept = {keys.CAPABILITIES + hash.encode() for hash in used}
+        return [(key, version) for key, (_, version) in self._stored_capabilities.items() if key not in kept]
+
+    def capabilities_of(self, stored_hash: bytes) -> Capabilities | None:
+        if stored_hash not in self._known_capabilities:
+            hash = ledger.decode(stored_hash, str)
+            if hash == self.capabilities.hash:
+                self._known_capabilities[stored_hash] = self.capabilities
+            elif stored := self._stored_capabilities.get(keys.CAPABILITIES + hash.encode()):
+                self._known_capabilities[stored_hash] = ledger.decode(stored[0], Capabilities)
+        return self._known_capabilities.get(stored_hash)
+
+    def catch_up(self, checkout: Checkout, now: float) -> None:
+        """Reach the local copy's position. Records are read only at first, and after a long gap."""
+        before, self.position = self.position, None  # if damage is met halfway, the next call starts afresh
+        if before and (status := checkout.status()) and status.position == before:
+            self.position = before
+            return
+        frames = checkout.frames_after(before.round) if before else None
+        if before and frames and frames[0].follows(before) and not any(frame.is_reset for frame in frames):
+            attachments = checkout.attachments(frames)
+            if attachments is not None:
+                for changes in (frame.changes(attachments) for frame in frames):
+                    self._apply(zip(changes.keys, changes.values, changes.versions, strict=True), now)
+                self.holds.settle(checkout.view, now)
+                if self.holds.paused == self._paused:
+                    self.position = frames[-1].position(before.store_id)
+                    return
+        self._load(checkout.view(), now)
+
+    def release_due(self, bucket_time: float, now: float) -> None:
+        self._levels = {priority: level for priority, level in self._levels.items() if level}
+        while self.next_due_at <= bucket_time:
+            _, version, key = heapq.heappop(self._due_times)
+            if self._delayed.get(key) == version and (place := self._place(key)):
+                self._drop_delay(key)
+                self._add_due(key, place, version, now)
+
+    def _load(self, view: LocalView, now: float) -> None:
+        self._clear()
+        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS
+        rows = [row for prefix in prefixes for row in view.scan(prefix, prefix_end(prefix))]
+        self._apply(sorted(rows, key=lambda row: row[2]), now)
+        self.holds.suspect_all()
+        self.holds.settle(lambda: view, now)
+        if self.holds.paused != self._paused:
+            self._paused, self._places = self.holds.paused, {}
+        waiting = view.scan(keys.WAITING, prefix_end(keys.WAITING))
+        self._apply(sorted(waiting, key=lambda row: (row[2], int(row[1].rpartition(b",")[2][:-1]))), now)
+        for key, _, generation in rows:
+            if key.startswith(keys.RUNNING):
+                id = key.removeprefix(keys.RUNNING).decode()
+                if (grant := view.get(keys.grant_key(id))) is None or grant[1] != generation:
+                    self.orphans[id] = now
+        self.position = view.position
+
+    def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
+        """The fleet runs this for every change of every round, so it decodes next to nothing."""
+        slots, running, orphans, ties = self.slots, self.running, self.orphans, self.holds.ties
+        kind_bytes, grant_bytes, claimed_in = _KIND_BYTES, len(keys.GRANTS), 0
+        for key, value, version in changes:
+            kind = key[:kind_bytes]
+            if kind == _WAITING:
+                claimed_in = version
+                if value is not None or self._busiest_level.pop(key, None) is None:
+                    self._apply_waiting(key, value, version, now)
+            elif kind == _GRANT:
+                if value is None and keys.RUNNING + key[grant_bytes:] in running and key.startswith(keys.GRANTS):
+                    orphans[key[grant_bytes:].decode()] = now
+            elif kind == _IDLE:
+                slots.pop(key, None)
+                if value:
+                    slots[key] = value, now
+                elif version != claimed_in and self.due_count:
+                    self._note_desertion(now)
+            elif kind == _RUNNING:
+                if value:
+                    running[key] = value
+                else:
+                    running.pop(key, None)
+                if orphans:
+                    orphans.pop(key.removeprefix(keys.RUNNING).decode(), None)
+            elif key in ties:
+                self.holds.note_job(key, value)
+            elif kind == _HOLDS:
+                self.holds.apply(key, value, version)
+            elif kind in (_MARK, _CAPABILITIES):
+                self.marks_changed |= kind == _MARK
+                kept = self.marks if kind == _MARK else self._stored_capabilities
+                if value:
+                    kept[key] = value, version
+                else:
+                    kept.pop(key, None)
+
+    def _note_desertion(self, now: float) -> None:
+        """One slow job, or one runner's hiccup, holds up its next for a second. Only a spell of them can starve it."""
+        first, last = self._desertions
+        self._desertions = first, _ = first if now - last < _DESERTION_GAP_S else now, now
+        if now - first > _DESERTION_SPELL_S:
+            self.deserted_at = now
+
+    def _apply_waiting(self, key: bytes, value: bytes | None, version: int, now: float) -> None:
+        start, level, waiting = self._last_added
+        if value and waiting[1] == version and key.startswith(start) and value.startswith(_DUE_AT_ONCE):
+            self._drop_delay(key)
+            level[key] = waiting  # the jobs of one submission are mostly alike
+        elif place := self._place(key):
+            self._drop_delay(key)
+            if place[1] in self._levels:
+                self._busiest_level = self._levels[place[1]]
+                self._busiest_level.pop(key, None)
+            if value and value.startswith(_DUE_AT_ONCE):
+                self._add_due(key, place, version, now)
+            elif value:
+                self._delayed[key] = version
+                due_at, *began_at, _ = ledger.decode(value, list[float])  # 0.1.0 did not say when it began
+                heapq.heappush(self._due_times, (due_at, version, key))
+                self.holds.watch.note(key, Delay(max(began_at, default=0), due_at, now))
+
+    def _drop_delay(self, key: bytes) -> None:
+        if self._delayed.pop(key, None):
+            self.holds.watch.forget(key)
+
+    def _add_due(self, key: bytes, place: Place, version: int, now: float) -> None:
+        lane, priority = place
+        level = self._levels.setdefault(priority, {})
+        level[key] = waiting = lane, version, now
+        self._last_added = key[: key.index(0) + 1], level, waiting
+
+    def is_open(self, lane: Lane) -> bool:
+        return self.capabilities.can_do(lane) and self.capabilities.queue_of(lane) not in self._paused
+
+    def _place(self, key: bytes) -> Place | None:
+        start = key[: key.index(0)]
+        if start not in self._places:
+            if len(self._places) >= _REMEMBERED_LANES:
+                self._places.clear()
+            lane = name, _, priority = keys.parse_lane(start)
+            self._places[start] = None
+            if self.is_open(lane):
+                self._places[start] = lane, self._priorities[name] if priority is None else priority
+        return self._places[start]

@@ -1,0 +1,152 @@
+"""What runners do for the whole fleet: submit slots, requeue orphans, release held jobs and prune the ledger.
+
+Any runner may do any of them, since each commit has preconditions. They take turns by their place in line.
+"""
+
+import math
+from collections.abc import Callable, Coroutine, Iterator, Mapping
+from itertools import accumulate, islice
+from typing import Any, Final
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
+from bucketlog.jobs.ledger.ledger import Capabilities
+from bucketlog.jobs.ledger.listing import read_whole_ledger
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
+from bucketlog.jobs.output import output
+from bucketlog.jobs.runner.board import Board
+from bucketlog.jobs.runner.reporter import Reporter
+from bucketlog.jobs.runner.scheduler import Scheduler
+from bucketlog.maintenance import leftovers
+from bucketlog.maintenance.retention import time_to_age_by
+from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.records import prefix_end
+
+_BATCH_JOBS: Final = 2000
+_DRAIN_KEPT_S: Final = DEFAULT_KEEP_DAYS * ledger.DAY_S
+
+
+class JobChore(Struct, frozen=True):
+    do: Callable[[], Coroutine[Any, Any, None]]
+    due_at: float  # by this process's clock
+    marks: list[bytes] = []  # of the schedules that are due
+
+    def suits(self, capabilities: Capabilities) -> bool:
+        return all(key.removeprefix(keys.MARK).decode() in capabilities.jobs for key in self.marks)
+
+
+class _Expiry(Struct, gc=False):
+    submitted_at: float
+    keep_until: float = math.inf
+
+    def has_come(self, now: float) -> bool:
+        """If it seems to have expired before it was submitted, one of the two clocks was wrong: take the later."""
+        is_credible = self.keep_until >= self.submitted_at - MARGIN_S
+        return now >= (self.keep_until if is_credible else self.submitted_at + DEFAULT_KEEP_DAYS * ledger.DAY_S)
+
+
+class Chores:
+    """The chores that one runner sees coming."""
+
+    def __init__(
+        self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
+    ) -> None:
+        self._checkout = checkout
+        self._board = board
+        self._scheduler = Scheduler(checkout, board, definitions, reporter)
+
+    def upcoming(self, now: float) -> Iterator[JobChore]:
+        board, clock = self._board, self._checkout.client.clock
+        yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
+        if board.orphans:
+            yield JobChore(self.requeue_orphans, min(board.orphans.values()))
+        if (holds := board.holds).ended or holds.open_gates:
+            yield JobChore(self.undo_holds, min([*holds.ended.values(), *holds.open_gates.values()]))
+        elif holds.delays:
+            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.due_time())
+        if misdated := holds.watch.misdated(clock):
+            yield JobChore(self.redate_delays, min(delay.redate_at(clock) for delay in misdated.values()))
+        pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
+        if clock.credible(pruned_at) != pruned_at:
+            pruned_at = -math.inf
+        earliest, _ = clock.proven_bounds()
+        yield JobChore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
+
+    async def requeue_orphans(self) -> None:
+        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.client.clock.latest()
+        entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
+        if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
+            fitting = sum(size <= MOST_FURTHER_BYTES for size in accumulate(each.writes.size() for each in requests))
+            await self._checkout.commit(ledger.joined(*requests[: max(fitting, 1)]))
+
+    async def undo_holds(self) -> None:
+        """Those that no completion undid: a takeover or a rewind ended the job, or two commits crossed."""
+        holds, clock = self._board.holds, self._checkout.client.clock
+
+        def undoing(view: LocalView) -> Request:
+            edit, now = HoldsEdit(view, clock.latest()), clock.due_time()
+            for key in islice((key for key in sorted(holds.delays) if keys.due_at_of(key) <= now), _BATCH_JOBS):
+                edit.end_delay(key)
+            for key in islice(holds.ended, _BATCH_JOBS):
+                edit.follow_up(key.removeprefix(keys.JOB).decode())
+            for gate in islice(holds.open_gates, _BATCH_JOBS):
+                edit.open(gate)
+            return replace(edit.request(), message="release held jobs")
+
+        if (request := await self._checkout.read(undoing, None)).writes.keys:
+            await self._checkout.commit(request)
+
+    async def redate_delays(self) -> None:
+        watch, clock = self._board.holds.watch, self._checkout.client.clock
+
+        def redating(view: LocalView) -> Request:
+            edit, now = HoldsEdit(view, clock.latest_likely()), self._checkout.env.now()
+            ripe = ((key, delay) for key, delay in watch.misdated(clock).items() if delay.redate_at(clock) <= now)
+            for key, delay in islice(ripe, _BATCH_JOBS):
+                edit.redate_delay(key, delay.due_at, delay.watched_out_at - now)
+            return replace(edit.request(), message="correct delays that a wrong clock dated")
+
+        if (request := await self._checkout.read(redating, None)).writes.keys:
+            await self._checkout.commit(request)
+
+    async def prune(self) -> None:
+        """The mark goes first, so that nobody else starts on the same long scan."""
+        checkout, (now, _) = self._checkout, self._checkout.client.clock.proven_bounds()
+        aged_at = min(now, time_to_age_by(await checkout.head(), checkout.client.clock))
+        _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
+        mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
+        marking = Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger")
+        swept = await checkout.read(lambda view: leftovers.sweeping(view, [keys.IDLE, *leftovers.LINES], now), None)
+        await checkout.commit(ledger.joined(marking, swept))
+        unused = self._board.unused_capabilities()
+        expired = await read_whole_ledger(checkout, lambda view: _expired(view, aged_at), None) + unused
+        for start in range(0, len(expired), _BATCH_JOBS):
+            batch = expired[start : start + _BATCH_JOBS]
+            deletions = ledger.writes_of({key: None for key, _ in batch})
+            await checkout.commit(Request(deletions, expect=batch, message="prune the job ledger"))
+        await output.delete_shared_of_pruned(checkout)
+
+
+def _is_entangled(view: LocalView, id: str) -> bool:
+    """What is left of it would be taken for part of the next job with its id."""
+    return bool(view.get(keys.running_key(id)) or view.get(keys.unmet_key(id)) or any(ties_of(view, id)))
+
+
+def _expired(view: LocalView, now: float) -> list[Expectation]:
+    rows = view.scan(keys.JOB, prefix_end(keys.JOB))
+    old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
+    ids = (key.removeprefix(keys.JOB).decode() for key, _ in old)
+    jobs = [job for job, id in zip(old, ids, strict=True) if not _is_entangled(view, id)]
+    counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
+    unused = [(key, version) for key, count, version in counts if count == b"0"]
+    return (
+        jobs
+        + unused
+        + [(key, version) for key, at, version in drains if now - ledger.decode(at, float) > _DRAIN_KEPT_S]
+    )

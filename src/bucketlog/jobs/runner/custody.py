@@ -1,0 +1,279 @@
+"""A runner's hold on one attempt, from its claim to its end. It outlasts any one lease.
+
+The attempt is still this runner's while the ledger shows its claim, or shows it as the last attempt and `lost`: a
+watcher closed the grant, but nobody has started the job since, or acted on its end. Every commit here expects the job's
+records to be as they were read, so of two that race, or of one whose outcome is unknown and the next, at most one
+lands.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Final, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import Retry
+from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.jobs.ledger import holds, keys, ledger
+from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
+from bucketlog.jobs.ledger.states import Move
+from bucketlog.jobs.model import Attempt
+from bucketlog.jobs.runner.late_claims import LateClaims
+from bucketlog.leases.acquire import obtain
+from bucketlog.leases.deadline import Timing
+from bucketlog.leases.fences import borrowers, own_fences
+from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
+from bucketlog.leases.heartbeat import Heartbeat
+from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holders_above import HoldersFence
+from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.records import version_of
+
+T = TypeVar("T")
+Release = Callable[[HeldLease, Request], Awaitable[None]]
+
+_PASSING_TROUBLES: Final = Unavailable, OutcomeUnknown, LeaseLost, Corrupt, DiskError
+_FIRST_PAUSE_S: Final = 0.01  # the last of a fan-in is refused once, and the next step waits for its second try
+_LONGEST_PAUSE_S: Final = 2.0
+_WITHDRAWING_S: Final = 2.0
+_MOST_LATE_CLAIMS: Final = 2  # then another runner may do better
+_DISK_PATIENCE_S: Final = 30.0
+_DISK_LOOK_S: Final = 1.0
+
+
+class _TryAgain(Exception):
+    pass
+
+
+class RunnerFenced(Exception):
+    """The runner is itself a job, or under a lease, and that has ended."""
+
+
+class OwnJob(Struct, frozen=True):
+    """A job whose attempt is still this runner's."""
+
+    view: LocalView
+    entry: JobEntry
+    stored: JobRecord  # with no trace of the attempt
+    grant: Grant | None
+    expect: list[Expectation] = []  # without its claim, it needs its permit
+
+
+class Custody:
+    """Its calls ride out outages, for as long as they are not cancelled."""
+
+    lease: HeldLease  # the latest
+    tenure: Tenure | None = None  # once the job's code has started
+    was_regained = False
+
+    def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
+        """`entry` is the job as it waited. `release` ends a live lease, as `HeldLease.release` does."""
+        self._checkout = checkout
+        self._ttl_s = ttl_s
+        self._release = release
+        self._lineage = checkout.position.lineage
+        self._enclosing = own_fences(checkout)  # of the runner itself
+        self._waiting = entry
+        self._late = LateClaims(checkout, ttl_s)
+        self.id = entry.id
+        self.claim = claim
+
+    async def take(self, request: Request, fences: Sequence[Fence] = ()) -> None:
+        """Claim the job, in one commit with `request`. Raises `Conflict` if it has gone to someone else."""
+        stirring = asyncio.create_task(self._late.keep_stirring())
+        try:
+            await self._take(request, [*fences, *self._enclosing])
+        except asyncio.CancelledError:
+            with suppress(Error, TimeoutError):
+                async with asyncio.timeout(_WITHDRAWING_S):
+                    await self._withdraw()
+            raise
+        finally:
+            stirring.cancel()
+        self.claim = replace(self.claim, first_generation=self.lease.generation)
+
+    async def _withdraw(self) -> bool:
+        """Left alone, a claim that landed would cost the job an attempt."""
+        await self._checkout.settle_doubts()
+        if (job := await self._read()) and job.grant:
+            unclaiming = ledger.transition(job.entry, job.stored, f"job {self.id}: not started")
+            await self._checkout.commit(closing(job.grant, unclaiming))
+            await Heartbeat(self._checkout, job.grant).delete()
+            return True
+        return False
+
+    async def _take(self, request: Request, fences: Sequence[Fence]) -> None:
+        try:
+            self.lease = await self._obtain(request, None, fences)
+            if not self.lease.is_lost:
+                return
+        except OutcomeUnknown as unknown:
+            write_id = bytes.fromhex(unknown.id)
+            with suppress(HistoryGone):
+                await self._persist(lambda: self._checkout.outcome(write_id))
+        if not await self._persist(self._regain_or_withdraw, also=Conflict):
+            raise Conflict(f"The job {self.id!r} is no longer this runner's to start.")
+
+    async def _regain_or_withdraw(self) -> bool:
+        if self._late.count >= _MOST_LATE_CLAIMS:
+            await self._checkout.sync()
+            if await self._withdraw():
+                return False
+        return await self._try_to_regain(even_if_cancelled=False)
+
+    async def regain(self, even_if_cancelled: bool = False) -> bool:
+        """Take a new lease for the same attempt. False if the job has been cancelled, or has gone to someone else.
+
+        Once its tenure has ended, so that its code can save nothing, it may keep a job `even_if_cancelled`.
+        """
+        with self._letting_go_if_disk_fails():
+            return await self._persist(lambda: self._try_to_regain(even_if_cancelled), also=Conflict)
+
+    async def close(
+        self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]], has_result: bool = False
+    ) -> JobRecord | None:
+        """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
+
+        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`, or `RunnerFenced`.
+        """
+        refused: Request | None = None
+
+        async def try_to_close() -> JobRecord | None:
+            nonlocal refused
+            await self.lease.wait_for_borrowers(math.inf)  # another job's write may outlast any timeout of ours
+            if (job := await self._read()) is None:
+                entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
+                return entry.stored if entry else None
+            lease = self.lease
+            stored, extra = await ending(job)
+            if self.lease is not lease:  # it was regained meanwhile, which changed the job's records
+                raise _TryAgain
+            request = ledger.joined(extra, ledger.transition(job.entry, stored, ""), Request(expect=job.expect))
+            if has_result and self._enclosing:
+                request = replace(request, fences=[await self._open_fence(fence) for fence in self._enclosing])
+            try:
+                await self._commit_end(job, request, stored, has_result)
+            except Conflict as conflict:
+                if refused and refused.expect == request.expect and not holds.is_contention(conflict, request):
+                    raise
+                refused = request
+                raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
+            return stored
+
+        with self._letting_go_if_disk_fails():
+            return await self._persist(try_to_close)
+
+    @contextmanager
+    def _letting_go_if_disk_fails(self) -> Iterator[None]:
+        watching = asyncio.create_task(self._let_go_if_disk_fails())
+        try:
+            yield
+        finally:
+            watching.cancel()
+
+    async def _let_go_if_disk_fails(self) -> None:
+        """Renewals need no disk, and would keep a job that this runner cannot resume or end. It may yet get it back."""
+        failing_s = 0.0
+        while True:
+            await asyncio.sleep(_DISK_LOOK_S)
+            failing_s = failing_s + _DISK_LOOK_S if isinstance(self._checkout.health.error, DiskError) else 0.0
+            if failing_s >= _DISK_PATIENCE_S:
+                self.lease.stop("its runner cannot write to its disk")
+
+    async def _open_fence(self, fence: Fence) -> tuple[bytes, int]:
+        generation = fence.generation
+        with suppress(LeaseLost):
+            fence.check()
+            if await self._checkout.read(lambda view: version_of(view, fence.key), 0) == generation:
+                return fence.key, generation
+        if await fence.goes_on_after(generation):
+            raise _TryAgain
+        if isinstance(fence, HoldersFence):  # the runner may be no part of that work, so this is no cause to run again
+            raise Conflict(
+                "A process above its runner lost a lease. If the runner is no part of the work under that, start it "
+                "in `db.unfenced()`."
+            )
+        raise RunnerFenced
+
+    def is_mine(self, attempt: Attempt) -> bool:
+        """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
+        return attempt.runner == self.claim.runner and attempt.generation > self._waiting.version
+
+    async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord, has_result: bool) -> None:
+        """A result needs a live lease, and so do others' writes that have borrowed its fence."""
+        if not self.lease.is_lost and job.grant == self.lease.grant:
+            await self._release(self.lease, request)
+        elif stored.state != "cancelled" and (has_result or borrowers(self._checkout, self.lease.key)):
+            await self.regain()
+            raise _TryAgain
+        elif job.grant:
+            await self._checkout.commit(closing(job.grant, request))
+            await Heartbeat(self._checkout, job.grant).delete()
+        else:
+            await self._checkout.commit(request)
+
+    async def _try_to_regain(self, even_if_cancelled: bool) -> bool:
+        await self._checkout.sync()
+        job = await self._read()
+        if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
+            return False
+        entry, changes = job.entry, dict[bytes, bytes | None]()
+        if entry.claim is None:
+            changes[keys.job_key(self.id)] = ledger.encode(job.stored)
+            changes[keys.waiting_key(entry.stored.lane, self.id)] = None
+        request = Request(
+            ledger.writes_of(changes), expect=entry.unchanged() + job.expect, message=f"resume job {self.id}"
+        )
+        self.lease = await self._obtain(request, job.grant)
+        self.lease.check()
+        self.was_regained = True
+        if self.tenure:
+            self.tenure.resume(self.lease)
+        return True
+
+    async def _obtain(self, request: Request, replaces: Grant | None, fences: Sequence[Fence] = ()) -> HeldLease:
+        claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
+        request = ledger.joined(request, claiming)
+        name, noting = job_lease(self.id), None if self.tenure else self._late.add
+        return await obtain(
+            self._checkout, name, self._ttl_s, request, fences=fences, revoked=replaces, on_pending=noting
+        )
+
+    async def _read(self) -> OwnJob | None:
+        job = await self._checkout.read(self._own_job, None)
+        if job and (lineage := job.view.position.lineage) != self._lineage:
+            # What a recovery left out may be the job's own writes, or another runner's claim.
+            lineages = (await self._checkout.head()).index.lineages
+            began_at = self.claim.first_generation or self._waiting.version
+            if any(each.cause == "recover" and each.commit > began_at for each in lineages):
+                return None
+            self._lineage = lineage
+        return job
+
+    def _own_job(self, view: LocalView) -> OwnJob | None:
+        if (entry := ledger.load(view, self.id)) is None:
+            return None
+        stored = entry.stored
+        if entry.claim:
+            if not self.is_mine(entry.claim.attempt("running", None)):
+                return None
+            return OwnJob(view, entry, stored, read_grant(view, job_lease(self.id)) if entry.is_held else None)
+        last = stored.attempts[-1] if len(stored.attempts) > stored.excused else None  # `retry` asks for a new run
+        is_held_back = stored.state == "pending" and not view.get(keys.waiting_key(stored.lane, self.id))
+        if not (last and last.outcome == "lost" and self.is_mine(last)) or is_held_back:
+            return None
+        if (expect := holds.HoldsEdit(view, 0).leave_to(Move.RESUME, self.id, stored)) is None:
+            return None
+        return OwnJob(view, entry, replace(stored.moved(Move.RESUME, 0), attempts=stored.attempts[:-1]), None, expect)
+
+    async def _persist(self, step: Callable[[], Awaitable[T]], also: type[Exception] = _TryAgain) -> T:
+        checkout, retry = self._checkout, Retry(self._checkout.env)
+        pause_s = Timing(self._ttl_s, checkout.env.tuning.max_ttl_s).login_pause_s
+        while True:
+            with suppress(*_PASSING_TROUBLES, also), checkout.bucket.needing_keys_within(pause_s):
+                return await step()
+            await retry.pause(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)

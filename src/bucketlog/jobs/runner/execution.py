@@ -1,0 +1,347 @@
+"""Runs a job's code once under its tenure: a command or named function in a child, or a callable in this process."""
+
+import asyncio
+import inspect
+import os
+import signal
+import subprocess
+import sys
+import traceback
+import types
+from collections.abc import Awaitable, Generator
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, Any, Final, TypeVar
+
+from msgspec import Struct
+
+from bucketlog.checkout import Checkout
+from bucketlog.errors import CannotStart, InvalidInput
+from bucketlog.job_clock import Winding, on_clock
+from bucketlog.jobs.definitions import JobDefinition, JobFunction
+from bucketlog.jobs.model import RunningJob, WorkControl
+from bucketlog.jobs.output.relay import Echo, Relay
+from bucketlog.jobs.output.result_file import ResultFile, split_result
+from bucketlog.jobs.output.transcript import Transcript
+from bucketlog.jobs.runner.block_watch import BlockWatch, calling_job
+from bucketlog.jobs.threads import in_thread
+from bucketlog.leases.blocks import Block
+from bucketlog.leases.fences import entered_fences, inside, new_block
+from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.releases import Release
+from bucketlog.local.folder import WORKSPACE_VARIABLE
+from bucketlog.protocol.documents import encode_value
+
+if TYPE_CHECKING:
+    from bucketlog.supervisor.watchdog.messages import Exit
+
+T = TypeVar("T")
+
+_CANCEL_GRACE_S: Final = 5.0
+_STOPPING_SIGNALS: Final = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
+_CANCEL_WAIT_S: Final = 1.0
+_FROZEN_LOOK_S: Final = 0.1
+
+
+class Ending(Struct):
+    """Filled in as the code runs, so that an attempt that is cut short keeps its output."""
+
+    transcript: Transcript
+    is_own: bool = False  # the code ended before it was told to, however late the runner saw that
+    is_lingering: bool = False  # the command has exited, and its output or its result is still being taken
+    succeeded: bool = False
+    result: Any = None  # a `txn` document, not yet checked
+    exit_status: int | None = None
+    run_clock: Winding = Winding()  # it stands while its processes are frozen
+    was_signalled: bool = False  # it failed after a signal that its runner got too
+    error: str = ""  # fit for the log: it holds nothing that the job printed or raised
+    exception: str = ""
+    load_failure: str = ""  # why this runner could not import its function
+    straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
+    thread_ended: asyncio.Event | None = None  # if it has a thread, which may outlive that task
+    block: Block | None = None  # of a callable
+
+    def settle(self, was_held: bool) -> None:
+        """Work that a callable left running is let go only once the log has taken the attempt's end."""
+        if self.block:
+            self.block.settle(was_held)
+
+    def note_release(self, lease: HeldLease | None) -> None:
+        """Names the lease that a commit is about to close, if that will let the work go."""
+        if self.block:
+            self.block.note_release(Release.of(lease) if lease else None)
+
+    def note_thawed(self, now: float, until: float) -> None:
+        self.run_clock = Winding(now - self.run_clock.time_at(now), max(now, until))
+
+    def note_raised(self, error: BaseException) -> None:
+        self.error = f"It raised {type(error).__name__}."
+        self.exception = self.transcript.secrets.masked(traceback.format_exception_only(error)[-1].strip())
+        self.transcript.write("".join(traceback.format_exception(error)).encode(errors="replace"))
+
+    def refusal(self, error: Exception) -> str:
+        """Why its result was not saved, fit for the log."""
+        return f"Its result was not saved. {self.transcript.secrets.masked_in_part(str(error))}"
+
+
+class Executor:
+    """Runs the code of one runner's jobs."""
+
+    def __init__(
+        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool
+    ) -> None:
+        """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
+        self._checkout = checkout
+        self._control = control
+        self.echo, self.block_watch = Echo(), block_watch
+        self._async_in_threads = async_in_threads
+        self._bystander: subprocess.Popen[bytes] | None = None
+
+    async def run(
+        self, definition: JobDefinition, job: RunningJob, tenure: Tenure, stop: asyncio.Event, ending: Ending
+    ) -> None:
+        """Returns when the code ends, or soon after `stop` is set.
+
+        Raises `LeaseLost` if the tenure ends first, and `CannotStart` if none of the job's code ran.
+        """
+        if callable(definition.function):
+            await self._call(definition.function, job, tenure, stop, ending)
+            return
+        result_file = ResultFile(self._checkout, job.generation)
+        unstarted = result_file.folder / "unstarted"
+        with ExitStack() as cleanup:
+            cleanup.callback(result_file.remove)
+            try:
+                result_file.prepare(job.id)
+                if definition.function:
+                    unstarted.touch()
+                bystander = self._living_bystander()
+                relay = Relay(ending.transcript, self.echo)
+            except OSError as error:
+                raise CannotStart(f"Could not prepare its process: {error}.") from error
+            child = [
+                sys.executable,
+                "-Pum",
+                "bucketlog.jobs.runner.function_child",
+                definition.function,
+                str(unstarted),
+            ]
+            exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file, ending)
+            ending.exit_status = exit.status
+            if exit.was_told_to_end:
+                return
+            await _take_result(result_file, ending, stop)
+            ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
+            if definition.function and unstarted.exists() and not ending.was_signalled:
+                last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
+                ending.load_failure = f"Could not load {definition.function}: {last_line or 'its process exited'}"
+                if definition.attempts > 1 or not unstarted.stat().st_size:  # one means that it never starts twice
+                    raise CannotStart(ending.load_failure)
+            ending.is_own, ending.is_lingering = True, False
+        if ending.transcript.tail:
+            await self.echo.catch_up(stop)
+
+    def close(self) -> None:
+        self.block_watch.close()
+        self._end_bystander()
+
+    def _end_bystander(self) -> None:
+        if self._bystander:
+            with self._bystander:
+                self._bystander.kill()
+
+    async def _was_signalled_too(self, exit: "Exit", bystander: "subprocess.Popen[bytes]") -> bool:
+        """A status such as 143 proves nothing, since any program may give it."""
+        control = self._control
+
+        def is_proven() -> bool:
+            is_service_ending = control.is_draining and bystander.poll() is not None
+            return is_service_ending or (control.was_signalled and exit.signal in _STOPPING_SIGNALS)
+
+        is_suspect = control.is_draining or bystander.poll() is not None or exit.status - 128 in _STOPPING_SIGNALS
+        if is_suspect and not is_proven():
+            await asyncio.sleep(_OWN_SIGNAL_WAIT_S)
+        return is_proven()
+
+    def _living_bystander(self) -> "subprocess.Popen[bytes]":
+        """An idle process. Only a signal to all of a service's processes ends it, and a job may handle that one."""
+        from bucketlog.supervisor.watchdog.family import BYSTANDER_SCRIPT
+
+        if self._bystander is None or self._bystander.poll() is not None:
+            self._end_bystander()
+            self._bystander = subprocess.Popen(
+                ["/bin/sh", "-c", BYSTANDER_SCRIPT],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                cwd="/",
+                start_new_session=True,
+            )
+        return self._bystander
+
+    async def _call(
+        self, function: JobFunction, job: RunningJob, tenure: Tenure, stop: asyncio.Event, ending: Ending
+    ) -> None:
+        """A thread cannot be frozen. While the tenure is suspended it runs on, and its writes wait."""
+        is_in_thread = False
+        unstarted: CannotStart | None = None
+
+        async def call() -> None:
+            nonlocal is_in_thread, unstarted
+            if not await tenure.goes_on_after(0):
+                return
+            calling_job.set(job.id)
+            try:
+                with on_clock(tenure.clock), inside(block := new_block(self._checkout, tenure)):
+                    ending.block = block
+                    if inspect.iscoroutinefunction(function) and not self._async_in_threads:
+                        result = function(job)
+                    else:
+                        try:
+                            working = in_thread(lambda: self._call_plainly(function, job), on_end := asyncio.Event())
+                        except RuntimeError as error:
+                            unstarted = CannotStart(f"It needs a thread: {error}.")
+                            return
+                        is_in_thread, ending.thread_ended = True, on_end
+                        result = await working
+                        is_in_thread = False
+                        if tenure.has_ended:
+                            return
+                    ending.result = await only_under_lease(result, tenure) if inspect.isawaitable(result) else result
+                ending.succeeded = True
+            except (Exception, SystemExit) as error:
+                if ending.block:
+                    ending.note_raised(error)
+                else:
+                    unstarted = CannotStart(str(error))
+            finally:
+                self.block_watch.note_end(job.id)  # another job may block the loop before this one's end is seen
+
+        async def until_ended() -> None:
+            while not tenure.has_ended:
+                await tenure.changed.wait()
+
+        calling = asyncio.create_task(call())
+        interruptions = [asyncio.create_task(work) for work in (stop.wait(), until_ended())]
+        try:
+            await asyncio.wait([calling, *interruptions], return_when=asyncio.FIRST_COMPLETED)
+            ending.is_own = calling.done() and not (tenure.has_ended or unstarted)
+        finally:
+            if not calling.done() and tenure.is_suspended:  # a frozen task wakes only to this
+                tenure.end("its job was stopped")
+            for task in interruptions:
+                task.cancel()
+            ending.straggler = calling
+            if not is_in_thread and calling.cancel():
+                await asyncio.wait([calling], timeout=_CANCEL_GRACE_S)
+            if calling.done():
+                ending.straggler = None
+        if unstarted:
+            raise unstarted
+        if tenure.has_ended:
+            tenure.check()
+
+    def _call_plainly(self, function: JobFunction, job: RunningJob) -> Any:
+        result = None
+        try:
+            result = function(job)
+            return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
+        finally:
+            if self._async_in_threads or not inspect.isawaitable(result):
+                self.block_watch.note_end(job.id)
+
+    async def _spawn(
+        self,
+        argv: list[str],
+        job: RunningJob,
+        tenure: Tenure,
+        stop: asyncio.Event,
+        relay: Relay,
+        result_file: ResultFile,
+        ending: Ending,
+    ) -> "Exit":
+        from bucketlog.supervisor.children import run_child
+
+        def on_lingering() -> None:
+            ending.is_lingering = True
+            relay.note_exit()
+
+        env = {
+            "BUCKETLOG_JOB_ID": job.id,
+            "BUCKETLOG_JOB_NAME": job.name,
+            "BUCKETLOG_JOB_ARGS": encode_value(job.args, "args").decode(),
+            "BUCKETLOG_JOB_ATTEMPT": str(job.attempt),
+            "BUCKETLOG_RESULT": str(result_file.path),
+        }
+        workspace = self._checkout.folder.parent
+        env[WORKSPACE_VARIABLE] = str(workspace)
+        if os.environ.get("BUCKETLOG_DIR"):  # the runner may have been told of another checkout
+            env["BUCKETLOG_DIR"] = str(workspace)
+        try:
+            exit = await run_child(
+                self._checkout,
+                tenure,
+                argv,
+                env=env,
+                cwd=workspace,
+                stdout=relay.writing,
+                stderr=relay.writing,
+                stop=stop,
+                on_lingering=on_lingering,
+                on_thawed=ending.note_thawed,
+            )
+            on_lingering()
+            return exit
+        finally:
+            await relay.finish()
+
+
+async def _take_result(result_file: ResultFile, ending: Ending, stop: asyncio.Event) -> None:
+    ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
+    try:
+        result = await result_file.read(stop)
+        if not ending.exit_status or split_result(result)[1] is not None:
+            ending.result, ending.succeeded = result, not ending.exit_status
+    except InvalidInput as error:
+        ending.error = f"{ending.error} {ending.refusal(error)}".lstrip()
+
+
+@types.coroutine
+def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None, T]:
+    """Await `work`, but hold back its wakings, even a cancellation, while it or a lease that it took is suspended."""
+    steps = _awaiting(work)
+    thrown: BaseException | None = None
+    while True:
+        try:
+            awaited = steps.send(None) if thrown is None else steps.throw(thrown)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        thrown = None
+        try:
+            yield awaited
+        except GeneratorExit:
+            steps.close()
+            raise
+        except BaseException as error:
+            thrown = error
+        while _is_frozen(tenure):
+            try:
+                yield from _thaw(tenure).__await__()
+            except asyncio.CancelledError as error:
+                thrown = error
+
+
+async def _awaiting(work: Awaitable[T]) -> T:
+    return await work
+
+
+def _is_frozen(tenure: Tenure) -> bool:
+    return not tenure.has_ended and any(isinstance(it, Tenure) and it.freezes for it in entered_fences())
+
+
+async def _thaw(tenure: Tenure) -> None:
+    while _is_frozen(tenure):
+        await asyncio.sleep(_FROZEN_LOOK_S)
+    if tenure.has_ended:
+        await asyncio.sleep(_CANCEL_WAIT_S)  # so that it wakes to the cancellation that is on its way

@@ -1,0 +1,133 @@
+"""Decides which job each of a runner's free slots should claim, and when, so that runners do not race.
+
+Free slots and due jobs each form a line in the log, and the nth slot takes the nth job that it can do. Both lines
+grow at the back, and a claim removes one pair, so runners that see different commits still agree.
+
+A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
+in after a delay that grows with its depth, and its claim removes the slots that let their turn pass.
+
+In a backlog, a slot may stay in line while it runs a job that it expects to be brief. If it was wrong, it holds a job
+up at the very front until it leaves, and that job then falls to the next such slot. So if many leave, none stays.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Iterator
+from itertools import compress, islice
+from operator import itemgetter
+from typing import Final
+
+from msgspec import Struct
+
+from bucketlog.jobs.ledger.keys import runner_of
+from bucketlog.jobs.runner.board import Board, Waiting
+
+_MOST_EVICTIONS: Final = 500
+_OVERDUE_PATIENCES: Final = 8
+_NO_STAYING_S: Final = 30.0
+_LOOKOUT_FLEET: Final = 50  # idle runners that are alike. Fewer would notice its polls in their bill.
+
+_Jobs = list[tuple[bytes, Waiting]]
+
+
+class Offer(Struct, frozen=True):
+    slot: bytes
+    job: bytes  # its key in the waiting line
+    version: int
+    at: float  # claim no sooner
+    evicts: list[bytes]
+
+
+class ClaimTiming(Struct, frozen=True):
+    now: float
+    patience_s: float  # how long a live runner may take to see a change and act on it
+    in_touch_since: float  # time without news does not count as waiting
+
+    def turn_at(self, since: float, ahead: Iterable[bytes]) -> float:
+        """However many are dead, the wait is logarithmic; and few step in before they can see the winner."""
+        if depth := len({runner_of(slot) for slot in ahead}):
+            return max(since, self.in_touch_since) + self.patience_s * (1 + math.log2(depth) / 3)
+        return -math.inf
+
+
+def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> tuple[list[Offer], float]:
+    """What my slots in line should claim, and when to ask again if nothing changes. `luck` is uniform in [0, 1).
+
+    The whole fleet asks this at each change. So until some slot may have let its turn pass, it looks no further down
+    the line than the jobs reach.
+    """
+    if not mine or not (jobs := list(islice(board.due_jobs(), len(board.slots)))):
+        return [], math.inf
+    _, first_idle_since = next(iter(board.slots.values()))
+    first_turn_at = max(first_idle_since, board.first_due_since, timing.in_touch_since) + timing.patience_s
+    if timing.now >= first_turn_at:
+        return _walk_line(board, jobs, mine, timing, luck), math.inf
+    front = list(islice(board.slots.values(), len(jobs)))
+    if all(board.capabilities_of(hash) is board.capabilities for hash in set(map(itemgetter(0), front))):
+        pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
+        return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
+    return _walk_line(board, jobs, mine, timing, luck, is_early=True), first_turn_at
+
+
+def is_lookout(board: Board, mine: Collection[bytes]) -> bool:
+    """Whether the next job for a large idle fleet will be mine, so that it pays to poll for it often."""
+    if not mine or board.due_count or len(board.slots) < _LOOKOUT_FLEET:
+        return False
+    hash, _ = board.slots[next(iter(mine))]
+    alike = (slot for slot, (other, _) in board.slots.items() if other == hash)
+    return next(alike) in mine and len(set(map(runner_of, alike))) >= _LOOKOUT_FLEET - 1
+
+
+def may_stay_in_line(board: Board, now: float) -> bool:
+    """Whether a job would be waiting for a slot that went to the back of the line."""
+    return board.due_count > len(board.slots) and now - board.deserted_at > _NO_STAYING_S
+
+
+def _walk_line(
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, luck: float, *, is_early: bool = False
+) -> list[Offer]:
+    wanted = len(mine)
+    found: list[Offer] = []
+    matched: dict[int, tuple[bytes, float]] = {}  # by job: its slot, and since when it has been that slot's turn
+    spares: dict[int, list[bytes]] = {}
+    overdue: list[bytes] = []
+    choices: dict[bytes, Iterator[int]] = {}
+    for slot, (capabilities, idle_since) in board.slots.items():
+        if len(found) == wanted or (is_early and len(matched) == len(jobs)):
+            break
+        if capabilities not in choices:
+            choices[capabilities] = _choices(board, capabilities, jobs, matched)
+        if (number := next(choices[capabilities], None)) is None:
+            continue
+        key, (_, version, due_since) = jobs[number]
+        if number not in matched:
+            matched[number] = slot, (since := max(idle_since, due_since, timing.in_touch_since))
+            if slot in mine:
+                # A backlog leaves no spares, so about one of the claims under way removes the dead slots.
+                evicts = overdue[:_MOST_EVICTIONS] if luck * (len(matched) - len(overdue)) < 1 else []
+                found.append(Offer(slot, key, version, -math.inf, evicts))
+            elif timing.now - since > _OVERDUE_PATIENCES * timing.patience_s:
+                overdue.append(slot)
+            continue
+        column = spares.setdefault(number, [matched[number][0]])
+        if slot in mine:
+            if any(other in mine for other in column):
+                wanted -= 1
+            else:
+                at = timing.turn_at(matched[number][1], column)
+                found.append(Offer(slot, key, version, at, column[:_MOST_EVICTIONS]))
+        column.append(slot)
+    return found
+
+
+def _choices(board: Board, hash: bytes, jobs: _Jobs, matched: Collection[int]) -> Iterator[int]:
+    """The jobs for successive slots with these capabilities: those still free, and then all of them, over and over."""
+    if (capabilities := board.capabilities_of(hash)) is None:
+        return
+    doable = []
+    for number, (_, (lane, _, _)) in enumerate(jobs):
+        if capabilities.can_do(lane):
+            doable.append(number)
+            if number not in matched:
+                yield number
+    while doable:
+        yield from doable

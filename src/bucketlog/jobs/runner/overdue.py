@@ -1,0 +1,51 @@
+"""Timing out a callable that blocks its runner, from another process."""
+
+import asyncio
+from contextlib import suppress
+from typing import Final
+
+from bucketlog.checkout import Checkout, LocalView
+from bucketlog.errors import Error
+from bucketlog.jobs.ledger import ledger
+from bucketlog.jobs.ledger.states import Move
+from bucketlog.jobs.ledger.stragglers import StragglerMark, may_be_overlapped
+from bucketlog.jobs.runner.block_watch import Call
+from bucketlog.leases.grants import closing, job_lease, read_grant
+from bucketlog.protocol.proposals import Request
+
+_RETRY_S: Final = 0.25
+
+
+async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyncio.Event) -> None:
+    """As the runner would for a thread, which it cannot stop either. It returns once the job's code `has_ended`."""
+    id, clock = call.id, checkout.client.clock
+
+    def ending(view: LocalView) -> Request | None:
+        entry, grant = ledger.load(view, id), read_grant(view, job_lease(id))
+        if not (entry and entry.claim and grant and entry.is_held) or has_ended.is_set():
+            return None
+        claim = entry.claim
+        if claim.first_generation != call.generation or may_be_overlapped(view, id, call.retries):
+            return None
+        if entry.stored.state == "cancelled":
+            attempt, move = claim.attempt("cancelled", clock.present()), Move.HAND_BACK
+        else:
+            error = f"It ran past its timeout of {call.timeout_s:g} s, and its runner is blocked."
+            attempt, move = claim.attempt("timeout", clock.present(), error=error), Move.FAIL
+        stored = entry.stored.with_attempt(attempt).moved(move, clock.latest(), claim.keep_days, is_claimed=True)
+        return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
+
+    async def end_and_outlast() -> None:
+        while not has_ended.is_set():
+            with suppress(Error):
+                await checkout.update(ending)
+                break
+            await asyncio.sleep(_RETRY_S)
+        await has_ended.wait()
+
+    while not has_ended.is_set():
+        with suppress(Error):
+            if await checkout.read(ending, 0) and await (mark := StragglerMark(checkout, id, ttl_s)).take():
+                await mark.keep_until(end_and_outlast)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(has_ended.wait(), ttl_s / 3)
