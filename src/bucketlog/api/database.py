@@ -9,12 +9,13 @@ import re
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, aclosing, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, Self, cast
+from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
+from bucketlog.api.administration import AsyncAdministration, keep_up_if_overdue
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
@@ -25,18 +26,14 @@ from bucketlog.api.results import (
     LeaseInfo,
     Position,
     Record,
-    Saved,
     Status,
     SyncState,
-    Upgrade,
     epoch_seconds,
 )
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
-from bucketlog.api.writes import AsyncWrites
-from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
@@ -47,36 +44,31 @@ from bucketlog.protocol.divergence import require_kept, require_lineage
 from bucketlog.protocol.documents import (
     encode_key,
     encode_text,
-    is_number,
     key_range,
     require_commit_number,
     require_limit,
     require_message,
 )
-from bucketlog.protocol.encoding import FORMAT_VERSION
-from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import RECOVERY_GAP
-from bucketlog.protocol.proposals import Request
-from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
-from bucketlog.tasks import Progress, call_on, run_all, stop
+from bucketlog.tasks import call_on, run_all, stop
 
 if TYPE_CHECKING:
-    from bucketlog.history.archive import Archive
     from bucketlog.history.past import Past
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
     from bucketlog.jobs.model import WorkControl, WorkEvent, WorkReport
     from bucketlog.jobs.steering import SettingChange
     from bucketlog.leases.regaining import Holding
 
+T = TypeVar("T")
+
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _LINEAGE = re.compile("[0-9a-fA-F]{16}")
-_MOST_POLLS_PER_S = 1_000_000
 
 _UNPIN_EVERY_S = 15.0
 
 
-class AsyncDatabase(AsyncWrites):
+class AsyncDatabase(AsyncAdministration):
     """An open checkout. `None`, `False` and empty results are confirmed answers: a failed read raises.
 
     Use it from the event loop that opened it.
@@ -86,7 +78,6 @@ class AsyncDatabase(AsyncWrites):
         super().__init__(checkout, max_staleness)
         self._opened_at = opened_at  # in or below the workspace
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
-        self._archive: Archive | None = None
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
         if follow:
             checkout.follow()
@@ -104,7 +95,7 @@ class AsyncDatabase(AsyncWrites):
                 if self._unasked_upkeep:  # a store may be used only by scripts too short for the background to help
                     await stop(self._unasked_upkeep)
                     with as_errand():
-                        await _keep_up_if_overdue(checkout)
+                        await keep_up_if_overdue(checkout)
             finally:
                 await _close(checkout)
 
@@ -143,7 +134,8 @@ class AsyncDatabase(AsyncWrites):
         """
         require_limit(limit)
         scan = partial(View.scan, prefix=prefix, start=start, end=end, reverse=reverse, limit=limit)
-        return PendingScan(self, scan, at, (*key_range(prefix, start, end), reverse, limit))
+        reach = *key_range(prefix, start, end), reverse, limit
+        return PendingScan(lambda view: scan(self._view_of(view)), at, partial(self._read_at, reach))
 
     def view(self, at: int | None = None) -> PendingRead[View]:
         """One commit, however long you read: the current one, or the earlier one that `at` names.
@@ -151,7 +143,23 @@ class AsyncDatabase(AsyncWrites):
         A blocking view of the past fetches what each read needs. An async one fetches all at once, so that its reads
         never wait: for a few records, `get_at` and `scan` cost less.
         """
-        return PendingRead(self, lambda view: view, at, (*key_range(), False, None))
+        return PendingRead(self._view_of, at, partial(self._read_at, (*key_range(), False, None)))
+
+    def _view_of(self, view: LocalView) -> View:
+        return View(view, self._checkout.note_damage)
+
+    async def _read_at(
+        self, reach: tuple[bytes, bytes, bool, int | None], read: Callable[[LocalView], T], at: int | None
+    ) -> T:
+        """`reach` is the scan that covers what `read` will read: its start, end, direction and limit."""
+        if at is None:
+            return await self._checkout.read(read, self._max_staleness)
+        past = await self._past(at)
+
+        async def read_past() -> T:
+            return read(await past.view(*reach))
+
+        return await self._checkout.repairing(read_past)
 
     async def sync(self, to: int | None = None, *, lineage: str | None = None) -> Position:
         """The position, confirmed now. With `to`, it waits up to the timeout for that commit.
@@ -328,10 +336,6 @@ class AsyncDatabase(AsyncWrites):
         await archive.refresh(require_commit_number(commit, "commit"), max_staleness)
         return Past(archive, commit)
 
-    def _forget_past(self) -> None:
-        if self._archive:
-            self._archive.forget()
-
     # Leases and jobs
 
     @asynccontextmanager
@@ -483,7 +487,7 @@ class AsyncDatabase(AsyncWrites):
                 on_event=on_event,
             )
 
-    # Files and upkeep
+    # Files
 
     @ordered
     async def import_file(
@@ -550,169 +554,6 @@ class AsyncDatabase(AsyncWrites):
 
         return Exported(scan.commit, scan.lineage, await in_thread(checkout, write, file))
 
-    async def snapshot(self, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
-        """Publish the current records, so that joins start from them. `full` uploads even unchanged parts."""
-        from bucketlog.maintenance.snapshots import take_snapshot
-
-        return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
-
-    @ordered
-    async def gc(
-        self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
-    ) -> Collection:
-        """Delete what the log no longer needs.
-
-        It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
-        call gave `remember=True`. History begins at a snapshot, so more may be kept. A commit records who
-        dropped history or changed the setting.
-        """
-        from bucketlog.maintenance.collection import collect
-
-        if keep_history is None:
-            if remember:
-                raise InvalidInput("`remember` needs a `keep_history` to remember.")
-        elif not is_number(keep_history) or not 0 <= keep_history < math.inf:
-            raise InvalidInput(f"`keep_history` must be a number of seconds, 0 or more, not {keep_history!r}.")
-        self._forget_past()
-        if remember and not dry_run:
-            await self._checkout.settle_doubts()
-        return await collect(
-            self._checkout,
-            dry_run=dry_run,
-            history_s=keep_history,
-            remember=remember,
-            is_asked_for=True,
-            fences=ambient_fences(self._checkout),
-        )
-
-    @ordered
-    async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
-        """Commit how many polls a second all the store's machines may send together. None goes back to the default."""
-        from bucketlog.maintenance.census import MARKERS, counted
-
-        if polls_per_s is not None and not (is_number(polls_per_s) and 1 <= polls_per_s <= _MOST_POLLS_PER_S):
-            raise InvalidInput(
-                f"The budget must be from 1 to {_MOST_POLLS_PER_S:,} polls a second, not {polls_per_s!r}."
-            )
-        budget = polls_per_s and float(polls_per_s)
-        message = f"Set the poll budget to {f'{budget:,g} a second' if budget else 'the default'}"
-
-        client = self._checkout.client
-        markers = [entry.key for entry in await client.listing(MARKERS)]  # so that the new budget bites at once
-
-        def plan(view: LocalView) -> Request:
-            polling = counted(Polling(budget), markers, client.time(), client.env.tuning)
-            return polling.replacing(view, message)
-
-        return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
-
-    async def set_wait_for_spares(self, wait: bool) -> Saved:
-        """Commit whether each of the store's writes is saved only once its round is stored outside `head` too."""
-        from bucketlog.maintenance.spare_wait import set_wait_for_spares
-
-        if not isinstance(wait, bool):
-            raise InvalidInput(f"wait must be True or False, not {wait!r}.")
-        return Saved.of(await set_wait_for_spares(self._checkout, wait, ambient_fences(self._checkout)))
-
-    async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
-        """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""
-        from bucketlog.snapshots.verification import verify_bucket, verify_checkout
-
-        return await (verify_bucket(self._checkout, progress) if bucket else verify_checkout(self._checkout))
-
-    @ordered
-    async def rewind(self, to: int, *, message: str = "") -> Saved:
-        """Commit the records as they were at commit `to`, as a new lineage. Leases and jobs are not rewound.
-
-        Jobs that were submitted with the undone records are cancelled.
-        """
-        from bucketlog.jobs.ledger.manage import UndoneJobs
-        from bucketlog.resets.rewind import rewind
-
-        require_commit_number(to, "commit to rewind to")
-        message = require_message(message)
-        checkout = self._checkout
-        return Saved.of(
-            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
-        )
-
-    async def backup(
-        self, url: str, *, endpoint: str | None = None, profile: str | None = None, progress: Progress | None = None
-    ) -> Backup:
-        """Copy the store, with its history and jobs, to a place that can be read but takes no write.
-
-        Only what is new is sent, and each object is read back and checked. `endpoint` names another server for `url`,
-        and `profile` the AWS profile that has its credentials.
-        """
-        from bucketlog.copies.backup import back_up
-
-        async with client_at(self._checkout, url, endpoint, profile) as to:
-            return await back_up(self._checkout, to, progress)
-
-    async def move(
-        self,
-        url: str,
-        *,
-        endpoint: str | None = None,
-        profile: str | None = None,
-        message: str = "",
-        progress: Progress | None = None,
-    ) -> Move:
-        """Make `url` the store's only live place, and leave a forwarding address. The arguments are as in `backup`.
-
-        Checkouts follow by themselves, unless it is on another server, when running jobs make it raise `Conflict`.
-        After `Unfinished`, call it again.
-        """
-        from bucketlog.copies.move import move
-
-        message = require_message(message)
-        async with client_at(self._checkout, url, endpoint, profile) as to:
-            return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
-
-    async def endpoints(self, *, add: Sequence[str] = (), remove: Sequence[str] = (), force: bool = False) -> list[str]:
-        """The endpoints at which the store takes writes, after one commit of any changes. "AWS" is Amazon S3.
-
-        Each that is added must be shown to be the same server, unless it cannot be tested and `force` is given.
-        """
-        from bucketlog.copies.endpoints import change_endpoints
-
-        return await change_endpoints(self._checkout, add, remove, force, ambient_fences(self._checkout))
-
-    async def upgrade(
-        self,
-        *,
-        dry_run: bool = False,
-        force: bool = False,
-        wait: float | None = None,
-        on_wait: Callable[[list[LeaseInfo]], object] | None = None,
-    ) -> Upgrade:
-        """Take the store to this release's format, after which older releases stop. It is safe to repeat.
-
-        It waits until no lease is held and no job is running, and calls `on_wait` with the holders at each look.
-        After `wait` seconds it raises `LeaseHeld`. With `force` it does not wait, and they lose their leases.
-        """
-        from bucketlog.jobs.schedules.schedules import unapplied_names
-        from bucketlog.maintenance.upgrade import Upgrader
-
-        upgrader, limit_s, tell = Upgrader(self._checkout), wait_s(wait), on_wait or len
-        at = (head := await upgrader.look(force)).position
-        if not dry_run:
-            at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
-        holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
-        return Upgrade(self._checkout.bucket.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run)
-
-    async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
-        """Do the merging, snapshot and collection that are due, and name those that were done.
-
-        A database that follows the log does this unasked. `only_if_overdue` is for a short-lived writer that may be
-        the store's only user: it nearly always makes no request, takes a few seconds at most, and only logs a failure.
-        """
-        if only_if_overdue:
-            return await _keep_up_if_overdue(self._checkout)
-        from bucketlog.maintenance.maintainer import keep_up
-
-        return list(map(str, await keep_up(self._checkout, eager=True, fences=ambient_fences(self._checkout))))
-
 
 def checkout_of(database: AsyncDatabase) -> Checkout:
     """For the command and the lab. It is no method, so that it stays out of the users' API."""
@@ -724,13 +565,6 @@ async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:
         if await checkout.residence.is_home(home):
             return None
     return home.url if home else None
-
-
-def client_at(checkout: Checkout, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
-    for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
-        if not (isinstance(text, str) and text) and (text is not None or name == "url"):
-            raise InvalidInput(f"`{name}` must be text that is not empty.")
-    return aclosing(checkout.client.at(url, endpoint, profile))
 
 
 async def _close(checkout: Checkout) -> None:
@@ -769,13 +603,3 @@ async def _keep_up_the_store(checkout: Checkout) -> None:
 
     with as_errand():
         await run_all([Maintainer(checkout).run(), Census(checkout).run()])
-
-
-async def _keep_up_if_overdue(checkout: Checkout) -> list[str]:
-    from bucketlog.maintenance.chores import is_overdue
-
-    if not is_overdue(checkout):
-        return []
-    from bucketlog.maintenance.maintainer import keep_up_briefly
-
-    return list(map(str, await keep_up_briefly(checkout)))

@@ -8,8 +8,9 @@ from functools import wraps
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
+from bucketlog.api.administration import client_at
 from bucketlog.api.blocking import Database
-from bucketlog.api.database import AsyncDatabase, checkout_of, client_at
+from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.client import BucketClient

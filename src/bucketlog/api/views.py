@@ -1,7 +1,7 @@
 """The records at one commit."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator
 from functools import partial
 from itertools import chain, repeat
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
@@ -13,7 +13,6 @@ from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
 
 if TYPE_CHECKING:
-    from bucketlog.api.database import AsyncDatabase
     from bucketlog.history.past import Past
 
 T = TypeVar("T")
@@ -169,32 +168,16 @@ class PendingRead(Generic[T]):
 
     def __init__(
         self,
-        database: "AsyncDatabase",
-        reader: Callable[[View], T],
+        read: Callable[[LocalView], T],
         at: int | None,
-        reach: tuple[bytes, bytes, bool, int | None],
+        run: Callable[[Callable[[LocalView], T], int | None], Awaitable[T]],
     ) -> None:
-        """`reach` is the scan that covers what `reader` will read: its start, end, direction and limit."""
+        self._read = read
         self._at = at
-        self._reach = reach
-        self._database = database
-        self._reader = reader
-
-    def _read(self, view: LocalView) -> T:
-        return self._reader(View(view, self._database._checkout.note_damage))
-
-    async def _read_past(self, commit: int) -> T:
-        past = await self._database._past(commit)
-
-        async def read() -> T:
-            return self._read(await past.view(*self._reach))
-
-        return await self._database._checkout.repairing(read)
+        self._run = run
 
     def __await__(self) -> Generator[Any, None, T]:
-        if self._at is not None:
-            return self._read_past(self._at).__await__()
-        return self._database._checkout.read(self._read, self._database._max_staleness).__await__()
+        return self._run(self._read, self._at).__await__()
 
     def __bool__(self) -> bool:
         raise TypeError("This read has not been made yet: `await` it first.")

@@ -1,8 +1,11 @@
 """Runs one command line in this process, and turns whatever ends it into a message and an exit code."""
 
+import asyncio
 import signal
+import sys
+from functools import partial
 
-from bucketlog.checkout import write_ids
+from bucketlog.checkout import Checkout, write_ids
 from bucketlog.cli import logs
 from bucketlog.cli.console import Console, ReaderLeft
 from bucketlog.cli.interruption import run_until_interrupted
@@ -46,4 +49,12 @@ def _run(words: list[str], console: Console, call: Call) -> int:
 
     handler = command.handler()
     logs.install(console, arguments.verbose, handler.is_service)
-    return run_until_interrupted(handler.run, Session(arguments, console, call, is_host=command.name in HOSTS))
+    host = _host if command.name in HOSTS and sys.platform == "linux" else None
+    return run_until_interrupted(handler.run, Session(arguments, console, call, host))
+
+
+def _host(checkout: Checkout) -> asyncio.Task[None]:
+    from bucketlog.cli.guests import serve
+    from bucketlog.handoff.host import host
+
+    return asyncio.create_task(host(checkout.folder, partial(serve, checkout)))

@@ -2,11 +2,9 @@
 
 import asyncio
 import os
-import sys
 from argparse import Namespace
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
-from functools import partial
 from typing import TypeVar
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
@@ -23,6 +21,7 @@ from bucketlog.tasks import stop
 
 T = TypeVar("T")
 Row = Sequence[object]
+Host = Callable[[Checkout], asyncio.Task[None]]  # starts to run other processes' commands in an open checkout
 
 ABSENT = 3
 TIMED_OUT = 11
@@ -38,14 +37,14 @@ optional = suppress(asyncio.CancelledError, KeyboardInterrupt)
 class Session:
     """One run of a command."""
 
-    def __init__(self, args: Namespace, console: Console, call: Call | None = None, is_host: bool = False) -> None:
+    def __init__(self, args: Namespace, console: Console, call: Call | None = None, host: Host | None = None) -> None:
         self.args = args
         self.console = console
         self.call = call or Call()  # the hand-off that came to nothing
         self.timeout_s: float = args.timeout or DEFAULT_TIMEOUT_S
         if not current_clock():  # a job's clock may have stood meanwhile
             self.timeout_s -= min(self.call.waited_s, self.timeout_s / 2)
-        self._is_host = is_host and sys.platform == "linux"
+        self._host = host
         self._handed_write: WriteState | None = None
         self.is_offline: bool = getattr(args, "offline", False)
         self.checkout: Checkout | None = None  # once it is open
@@ -61,7 +60,7 @@ class Session:
         hosting = None
         try:
             self.checkout = checkout = checkout_of(db)
-            hosting = _host(checkout) if self._is_host else None
+            hosting = self._host(checkout) if self._host else None
             with suppress(OSError):  # the file exists only where `follow` has run
                 os.utime(checkout.folder / LAST_READ)
             with self.console.progress("restoring") as progress:  # a checkout that is far behind restores
@@ -142,10 +141,3 @@ class Session:
         """JSON output has the note only when it is empty, since then nothing else names the commit."""
         document = None if count else {"count": 0, "commit": commit, "lineage": lineage}
         self.console.note(f"{text.counted(count, noun)} at {self.place(commit)}", document)
-
-
-def _host(checkout: Checkout) -> asyncio.Task[None]:
-    from bucketlog.cli.guests import serve
-    from bucketlog.handoff.host import host
-
-    return asyncio.create_task(host(checkout.folder, partial(serve, checkout)))
