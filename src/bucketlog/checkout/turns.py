@@ -9,9 +9,9 @@ from contextlib import suppress
 from itertools import pairwise
 
 import msgspec
-from xxhash import xxh3_64_digest
 
 from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout.tickets import TicketQueue, adding, removing
 from bucketlog.errors import Conflict, Error, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
@@ -28,15 +28,11 @@ _MOST_CLAIMS = 16
 _waiting: dict[tuple[Checkout, bytes], "Turn"] = {}  # by ticket, until it is at the front or has given up
 
 
-def _queue_of(key: bytes) -> bytes:
-    return TICKETS + xxh3_64_digest(key).hex().encode() + b"/"
-
-
 def contended_key(view: LocalView, request: Request) -> bytes | None:
     """A key in the request that others are queueing for."""
-    queues = {ticket[: len(_queue_of(b""))] for ticket, _, _ in view.scan(TICKETS, prefix_end(TICKETS))}
+    queues = {ticket[: ticket.rindex(b"/") + 1] for ticket, _, _ in view.scan(TICKETS, prefix_end(TICKETS))}
     keys = [key for key, _ in request.expect] + [check.start for check in request.ranges] if queues else []
-    return next((key for key in keys if _queue_of(key) in queues), None)
+    return next((key for key in keys if TicketQueue(TICKETS, key).prefix in queues), None)
 
 
 def _ranges_read_by(request: Request) -> list[tuple[bytes, bytes]]:
@@ -54,8 +50,8 @@ class Turn:
     def __init__(self, checkout: Checkout, key: bytes, left_s: Callable[[], float] = lambda: math.inf) -> None:
         self._checkout = checkout
         self.left_s = left_s
-        self._queue = _queue_of(key)
-        self.ticket = self._queue + checkout.env.random.randbytes(8).hex().encode()
+        self._queue = TicketQueue(TICKETS, key)
+        self.ticket = self._queue.new_ticket(checkout.env.random)
         self._records = {self.ticket: None}  # to delete when it ends
         self._has_waited = Flag()
         self._is_first = False
@@ -68,7 +64,7 @@ class Turn:
         """
         _waiting[self._checkout, self.ticket] = self
         try:
-            await self.send(Request(Writes([self.ticket], [b"null"])))
+            await self.send(adding(self.ticket))
             self._is_first = await self._reach_the_front()
             return self._is_first
         except Unavailable as error:
@@ -82,7 +78,7 @@ class Turn:
         checkout, env = self._checkout, self._checkout.env
         first, first_since = b"", env.work_time()
         while self.left_s():
-            tickets = await checkout.read(self._tickets, None)
+            tickets = await checkout.read(self._queue.tickets, None)
             place = tickets.index(self.ticket) if self.ticket in tickets else 0
             if place == 0:
                 return True
@@ -122,7 +118,7 @@ class Turn:
             await self._remove(list(self._records), timeout_s=_LONGEST_TURN_S)
 
     async def _remove(self, tickets: list[bytes], timeout_s: float | None = None) -> None:
-        await self.send(Request(Writes(tickets, [None] * len(tickets))), timeout_s)
+        await self.send(removing(tickets), timeout_s)
 
     async def send(self, request: Request, timeout_s: float | None = None) -> None:
         """One that changes only the queue. It rests on no read, so it is as good after a rewind."""
@@ -134,6 +130,3 @@ class Turn:
             except Conflict:
                 if not self.left_s():
                     raise
-
-    def _tickets(self, view: LocalView) -> list[bytes]:
-        return [row[0] for row in sorted(view.scan(self._queue, prefix_end(self._queue)), key=lambda row: row[2])]

@@ -6,12 +6,11 @@ It is only advice: a grant's precondition decides who holds the lease.
 from contextlib import suppress
 from typing import Final
 
-from xxhash import xxh3_64_hexdigest
-
 from bucketlog.checkout import Checkout, as_errand
+from bucketlog.checkout.tickets import TicketQueue, adding, removing
 from bucketlog.errors import Error
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
+from bucketlog.protocol.records import SYSTEM, State
 
 WAITERS: Final = SYSTEM + b"lease-waiters/"
 
@@ -25,15 +24,14 @@ class Line:
 
     def __init__(self, checkout: Checkout, name: str) -> None:
         self._checkout = checkout
-        self._prefix = WAITERS + xxh3_64_hexdigest(name.encode()).encode() + b"/"
+        self._queue = TicketQueue(WAITERS, name.encode())
         self._ticket: bytes | None = None  # from when it may be in the log
         self._is_in = False
         self._free_since: tuple[bytes, float] | None = None  # with the first ticket at that time
         self.ahead: list[bytes] = []
 
     def look(self, state: State) -> None:
-        rows = sorted(state.scan(self._prefix, prefix_end(self._prefix)), key=lambda row: row[2])
-        tickets = [row[0] for row in rows]
+        tickets = self._queue.tickets(state)
         self._is_in = self._ticket in tickets
         self.ahead = tickets[: tickets.index(self._ticket)] if self._ticket and self._is_in else tickets
 
@@ -51,19 +49,18 @@ class Line:
 
     def passing(self) -> Request:
         """For the commit of the caller's grant: it deletes the caller's ticket, and any that are still ahead."""
-        tickets = [*self.ahead, *([self._ticket] if self._ticket else [])]
-        return Request(Writes(tickets, [None] * len(tickets)))
+        return removing([*self.ahead, *([self._ticket] if self._ticket else [])])
 
     async def join(self) -> None:
         """Unless the last look found the caller in line."""
         if not self._is_in:
-            self._ticket = self._ticket or self._prefix + self._checkout.env.random.randbytes(8).hex().encode()
-            await self._write(self._ticket, b"null")
+            self._ticket = self._ticket or self._queue.new_ticket(self._checkout.env.random)
+            await self._write(adding(self._ticket))
 
     async def leave(self) -> None:
         if self._ticket:
-            await self._write(self._ticket, None)
+            await self._write(removing([self._ticket]))
 
-    async def _write(self, ticket: bytes, value: bytes | None) -> None:
+    async def _write(self, request: Request) -> None:
         with suppress(Error), as_errand():
-            await self._checkout.commit(Request(Writes([ticket], [value])), timeout_s=_ERRAND_TIMEOUT_S)
+            await self._checkout.commit(request, timeout_s=_ERRAND_TIMEOUT_S)
