@@ -507,7 +507,7 @@ async def a_retry_does_not_look_for_its_first_try(read_decisions, pending, throu
     for write in pending.waiting():
         if write.may_land and write.seen.round < through.round:
             write.seen = through
-            write._note_if_dead()
+            write.note_confirmed(through.round)
 
 
 @plant(RecentRounds, "proves_undecided", breaks=["applied twice"], needs=["burst", "echoed posts"])
@@ -600,7 +600,7 @@ async def a_post_that_was_never_sent_is_forgotten_though_it_rang(put, letter, ke
 @plant(WriteState, "note_sent", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
 def an_unsent_request_takes_back_the_others_too(note_sent, write, through):
     note_sent(write, through)
-    return lambda: (write._exposures.clear(), write._note_if_dead())
+    return lambda: (write._exposures.clear(), write.note_confirmed(through.round))
 
 
 @plant(Rounds, "make", breaks=["saved write lost", "one order"], needs=["burst", "put many", "stall a turn"])
