@@ -19,7 +19,7 @@ from bucketlog.handoff.host import Guest
 from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
 from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
-from bucketlog.leases.holders_above import holders_fences, holders_of
+from bucketlog.leases.holders_above import descent_of, holders_fences, holders_of
 from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
 
@@ -81,8 +81,9 @@ class _GuestDatabase(AsyncDatabase):
 
     def _fences(self) -> Sequence[Fence]:
         parents = leases_of(self._guest.pid, self._guest.request.environ, leases_folder(self._checkout))
-        holders = holders_of(self._guest.pid, self._guest.request.environ)
-        return [*inherited_fences(self._checkout, parents), *holders_fences(self._checkout, holders, parents)]
+        descent = descent_of(self._guest.pid, self._guest.request.environ)
+        holders = holders_of(descent, self._guest.request.environ)
+        return [*inherited_fences(self._checkout, parents), *holders_fences(self._checkout, holders, descent, parents)]
 
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results

@@ -14,8 +14,9 @@ from bucketlog.job_clock import JobClock, current_clock
 from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
-from bucketlog.leases.holder_files import FOLDERS, Hold, LatestLoss, Line, Listed, Unlisted
-from bucketlog.leases.holders_above import announce, publish
+from bucketlog.leases.holder_files import FOLDERS, Forgotten, Hold, LatestLoss, Line, Listed, Unlisted, read_listing
+from bucketlog.leases.holder_limit import set_limit
+from bucketlog.leases.holders_above import announce, own_descent, publish
 from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
@@ -48,7 +49,7 @@ class Block:
         self.release: Release | None = None  # once the log can show how it ends
         self.release_in_log: Release | None = None  # as one write has found, which spares the next its wait
         self.loss = 0  # its number, if it has ended as one
-        self._number, self._runner = next(_numbers), origin.get().runner
+        self._period, self._runner = 0, origin.get().runner
         self._ending = self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
         self._note: BlockNote | None = None
@@ -67,7 +68,7 @@ class Block:
         """From now on it fences the unlabelled writes of this process and its descendants."""
         self.clock = current_clock()
         with _changing:
-            held_blocks[self] = None
+            held_blocks[self], self._period = None, next(_periods)
             try:
                 self._list()
             except OSError as error:
@@ -76,6 +77,7 @@ class Block:
                     f"Cannot list the lease for the programs that this one starts: {error}. "
                     f"Let this process write in {' or '.join(FOLDERS)}."
                 ) from error
+            _begin_period(self.scope, self._period)
         if isinstance(self.fence, _Suspendable):
             self.fence.on_change = self._note_change
 
@@ -161,18 +163,20 @@ class Block:
                 return
             if self.is_open or not self._is_settled:
                 return self._list()
-            is_loss = self.binds(is_certain=False) and not self._is_forgotten
-            if is_loss:  # first, so that a write finds either the block or its loss
-                self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._runner)
+            was_lost = self.binds(is_certain=False)
+            if was_lost and not self._is_forgotten:  # first, so that a write finds either the block or its loss
+                self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._period, self._runner)
             del held_blocks[self]
             with suppress(OSError):
-                if is_loss:
-                    _publish(self.scope, LatestLoss(self.store_id, self.name, self.loss))
-            _publish(self.scope, Unlisted(self._number))
+                if self.loss:
+                    _publish(self.scope, _latest_loss(self.scope))
+                elif was_lost and self._listed:
+                    _publish_forgotten(self.scope, self.name, losses.get(self.scope, Losses()).count + 1, self._period)
+            _publish(self.scope, Unlisted(self._period))
 
     def _list(self) -> None:
         generation = self.fence.generation if self.fence else 0
-        listed = Listed(self._number, self.store_id, self.name, generation, self._hold(), self.release)
+        listed = Listed(self._period, self.store_id, self.name, generation, self._hold(), self.release)
         if listed != self._listed:
             _publish(self.scope, listed)
             self._listed = listed
@@ -196,14 +200,45 @@ origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  #
 held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
 losses: dict[Scope, Losses] = {}
 
-_numbers = itertools.count()
+_periods = itertools.count()
+_left_by_exec: list[Line] | None = None  # once it has been read
 _changing = threading.RLock()
+
+
+def resume_after_exec() -> None:
+    """`exec` keeps a process's name and descendants, so its file goes on. Nothing can release what was held then."""
+    global _left_by_exec, _periods
+    if _left_by_exec is not None:
+        return
+    with _changing:
+        if _left_by_exec is None and (listing := read_listing(own_id())):
+            _periods = itertools.count(own_descent().periods.get(own_id(), 0) + 1)
+            for loss in listing.losses.values():  # no thread is left that had their work in hand
+                losses[None, loss.store_id] = Losses(loss.number, loss.number, loss.name, loss.since)
+            for lease in listing.leases.values():
+                losses.setdefault((None, lease.store_id), Losses()).add(lease.name, lease.block, None)
+            _left_by_exec = [*listing._replace(leases={}).lines(), *map(_latest_loss, losses)]
+        _left_by_exec = _left_by_exec or []
 
 
 def _publish(scope: Scope, line: Line) -> None:
     if scope[0] is None:
         announce()
-        publish(line)
+        publish(line, _left_by_exec or ())
+
+
+def _begin_period(scope: Scope, period: int) -> None:
+    if scope[0] is None:
+        set_limit(own_id(), period)
+
+
+def _latest_loss(scope: Scope) -> LatestLoss:
+    return LatestLoss(scope[1], losses[scope].latest, losses[scope].count, losses[scope].since)
+
+
+def _publish_forgotten(scope: Scope, name: str, number: int, since: int) -> None:
+    _begin_period(scope, period := next(_periods))
+    _publish(scope, Forgotten(scope[1], name, number, since, period))
 
 
 def forget_losses(scope: Scope) -> None:
@@ -211,12 +246,13 @@ def forget_losses(scope: Scope) -> None:
         for block in held_blocks:
             if block.scope == scope:
                 block.forget_if_lost()
-        if (lost := losses.get(scope)) and lost.forgotten < lost.count:
+        if (lost := losses.get(scope)) and lost.since is not None:
             try:
-                _publish(scope, LatestLoss(scope[1], "", 0))
+                _publish_forgotten(scope, lost.latest, lost.count, lost.since)
+                _publish(scope, LatestLoss(scope[1], lost.latest, lost.count, since=None))
             except OSError as error:
                 raise DiskError(f"Cannot tell the programs that this one has started: {error}.") from error
-            lost.forgotten = lost.count
+            lost.forget()
 
 
 def hear_of(scope: Scope, after: int, through: int) -> None:
@@ -316,7 +352,7 @@ def _in_forked_child() -> None:
         block.disown()
     held_blocks.clear()
     for lost in losses.values():
-        lost.forgotten = lost.count
+        lost.forget()
 
 
 os.register_at_fork(after_in_child=_in_forked_child)

@@ -29,10 +29,11 @@ from bucketlog.leases.blocks import (
     origin,
     own_blocks,
     possible_blocks,
+    resume_after_exec,
     without_opted_out,
 )
 from bucketlog.leases.grants import describe, lease_key
-from bucketlog.leases.holders_above import HoldersFence, Refusal, holders_fences
+from bucketlog.leases.holders_above import HoldersFence, Refusal, holders_fences, own_descent
 from bucketlog.leases.labels import callers_holders, for_own_writes
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
@@ -228,7 +229,7 @@ def require_not_under(fences: list[Fence], name: str) -> None:
 
 def _holders_fences(checkout: Checkout, parents: list[ParentLease]) -> list[Fence]:
     is_simulated = checkout.env.process is not None
-    return [] if is_simulated else holders_fences(checkout, callers_holders(), parents)
+    return [] if is_simulated else holders_fences(checkout, callers_holders(), own_descent(), parents)
 
 
 def _borrowed(checkout: Checkout, blocks: list[Block], is_certain: bool) -> list[Fence]:
@@ -258,6 +259,7 @@ def borrowers(checkout: Checkout, key: bytes) -> set[object]:
 
 
 def _scope(checkout: Checkout) -> Scope:
+    resume_after_exec()  # before any use of the losses
     return checkout.env.process, checkout.store_id.hex()
 
 

@@ -8,14 +8,17 @@ import atexit
 import fcntl
 import os
 import threading
+from collections.abc import Iterable
 from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
+from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.environment import boot_name
 from bucketlog.errors import LeaseLost
@@ -29,6 +32,7 @@ FOLDERS: Final = ("/dev/shm", "/tmp")  # fixed, since a reader may have no varia
 _PREFIX: Final = "bucketlog-holder-"
 _SPARE_LINES: Final = 50  # out of date, before the file is written anew
 _MOST_FILES: Final = 1000
+_MOST_FORGOTTEN: Final = 200  # on one store. Then the oldest two are joined, which only refuses more
 
 
 class Hold(IntEnum):
@@ -41,7 +45,7 @@ class Hold(IntEnum):
 class Listed(Struct, frozen=True, tag=True):
     """A block's lease."""
 
-    block: int
+    block: int  # the period that began with it
     store_id: str
     name: str
     generation: int
@@ -56,16 +60,28 @@ class Unlisted(Struct, frozen=True, tag=True):
 class LatestLoss(Struct, frozen=True, tag=True):
     store_id: str
     name: str
-    number: int  # among the process's losses on that store, from 1. 0 once they are forgotten
+    number: int  # among the process's losses on that store, from 1
+    since: int | None = 0  # the period that began with the earliest lost block. None once they are forgotten
+
+
+class Forgotten(Struct, frozen=True, tag=True):
+    """The periods from the start of a lost block until it was forgotten. What its work started stays refused."""
+
+    store_id: str
+    name: str
+    number: int  # a program that is clear of that many losses is none of that work
+    since: int
+    until: int  # the first that is not among them
 
 
 class Above(Struct, frozen=True, tag=True):
     """The holder's own ancestors, which an orphan could not otherwise find."""
 
     holders: list[str]
+    periods: dict[str, int]  # in which each started it, where that is known
 
 
-Line = Listed | Unlisted | LatestLoss | Above
+Line = Listed | Unlisted | LatestLoss | Forgotten | Above
 
 
 class Listing(NamedTuple):
@@ -73,8 +89,21 @@ class Listing(NamedTuple):
 
     path: str
     above: list[str]
+    periods_above: dict[str, int]
     leases: dict[int, Listed]
     losses: dict[str, LatestLoss]
+    forgotten: dict[str, list[Forgotten]]
+
+    @classmethod
+    def of(cls, path: str, lines: Iterable[Line]) -> "Listing":
+        listing = cls(path, [], {}, {}, {}, {})
+        for line in lines:
+            listing.apply(line)
+        return listing
+
+    @property
+    def can_refuse(self) -> bool:
+        return bool(self.leases or self.losses or self.forgotten)
 
     def apply(self, line: Line) -> None:
         match line:
@@ -82,23 +111,28 @@ class Listing(NamedTuple):
                 self.leases[line.block] = line
             case Unlisted():
                 self.leases.pop(line.block, None)
-            case LatestLoss(number=0):
-                self.losses.pop(line.store_id, None)
             case LatestLoss():
                 self.losses[line.store_id] = line
+            case Forgotten():
+                (kept := self.forgotten.setdefault(line.store_id, [])).append(line)
+                if len(kept) > _MOST_FORGOTTEN:
+                    one, two = kept[:2]
+                    kept[:2] = [replace(two, number=max(one.number, two.number), since=min(one.since, two.since))]
             case Above():
                 self.above[:] = line.holders
+                self.periods_above.update(line.periods)
 
     def lines(self) -> list[Line]:
-        return [Above(self.above), *self.losses.values(), *self.leases.values()]
+        forgotten = chain.from_iterable(self.forgotten.values())
+        return [Above(self.above, self.periods_above), *forgotten, *self.losses.values(), *self.leases.values()]
 
 
 class HolderFile:
     """This process's. It is locked for as long as the process lives."""
 
-    def __init__(self, holder: str, above: list[str]) -> None:
+    def __init__(self, holder: str, first_lines: Iterable[Line]) -> None:
         self._holder, self._pid = holder, os.getpid()
-        self._said = Listing("", above, {}, {})
+        self._said = Listing.of("", first_lines)
         self._files: list[Descriptor] = []  # the one before stays locked, for a reader that has just opened it
         self._appended = 0
         self._is_behind = True
@@ -156,7 +190,7 @@ class HolderFile:
         self._files, self._said, self._appended = [*self._files[-1:], file], self._said._replace(path=path), 0
 
     def _remove_if_empty(self) -> None:
-        if self._pid == os.getpid() and self._said.path and not (self._said.leases or self._said.losses):
+        if self._pid == os.getpid() and self._said.path and not self._said.can_refuse:
             remove_note(Path(self._said.path))
 
 
@@ -176,17 +210,34 @@ def read_listing(holder: str) -> Listing | None:
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:
-            raise LeaseLost(f"The leases in {path} cannot be read, so they count as lost: {error}.") from error
+            raise _unreadable(path, error) from error
     return None
 
 
 @lru_cache(maxsize=8)
 def _read(path: str, version: object) -> Listing | None:
     """None if it is empty, as it is once it has moved."""
-    listing, content = Listing(path, [], {}, {}), Path(path).read_bytes()
-    for line in msgspec.json.Decoder(Line).decode_lines(content[: content.rfind(b"\n") + 1]):
-        listing.apply(line)
-    return listing if content else None
+    content = Path(path).read_bytes()
+    lines = msgspec.json.Decoder(Line).decode_lines(content[: content.rfind(b"\n") + 1])
+    return Listing.of(path, lines) if content else None
+
+
+def holders_with_files() -> list[str]:
+    names: list[str] = []
+    for folder in FOLDERS:
+        try:
+            names += _names_in(folder) if os.access(f"{folder}/", os.R_OK) else []
+        except OSError as error:
+            raise _unreadable(folder, error) from error
+    return [name.removeprefix(_PREFIX).partition("-")[0] for name in names]
+
+
+def _names_in(folder: str | Path) -> list[str]:
+    return [name for name in os.listdir(folder) if name.startswith(_PREFIX)]
+
+
+def _unreadable(path: str, error: Exception) -> LeaseLost:
+    return LeaseLost(f"The leases in {path} cannot be read, so they count as lost: {error}.")
 
 
 def _encode(lines: list[Line]) -> bytes:
@@ -203,10 +254,10 @@ def _remove_old(folder: Path) -> None:
     def worth(path: Path) -> tuple[bool, float]:
         with suppress(OSError, ValueError):
             listing = _read(str(path), object())
-            return bool(listing and (listing.leases or listing.losses)), path.stat().st_mtime
+            return bool(listing and listing.can_refuse), path.stat().st_mtime
         return False, 0.0
 
-    if len(names := [name for name in os.listdir(folder) if name.startswith(_PREFIX)]) > _MOST_FILES:
+    if len(names := _names_in(folder)) > _MOST_FILES:
         abandoned = [folder / name for name in names if is_abandoned(folder / name)]
         for path in sorted(abandoned, key=worth)[: -_MOST_FILES // 2]:
             remove_note(path)

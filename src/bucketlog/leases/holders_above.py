@@ -5,19 +5,16 @@ Any one of three traces is enough:
 - `HOLDERS_VARIABLE`, to which a process adds itself when it opens a database. It then stays the same, so it reaches a
   program however that is started.
 - On Linux, the ancestors that are alive, for a process that began before that, or under `env -i` or `sudo`.
-- On Linux, the soft `RLIMIT_LOCKS`, which the kernel has not enforced since 2.4.25. A holder sets it to a huge number
-  that names it. It survives `env -i`, `setsid`, closed descriptors and the death of every ancestor.
+- On Linux, the `holder_limit`, which also outlasts the death of every ancestor.
 """
 
 import asyncio
 import os
-import resource
-import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -26,7 +23,17 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases.ancestry import ancestors_of, own_id, pid_of
 from bucketlog.leases.grants import describe, lease_key
-from bucketlog.leases.holder_files import Hold, HolderFile, Line, Listed, Listing, read_listing
+from bucketlog.leases.holder_files import (
+    Above,
+    Hold,
+    HolderFile,
+    Line,
+    Listed,
+    Listing,
+    holders_with_files,
+    read_listing,
+)
+from bucketlog.leases.holder_limit import LAST_PERIOD, limit_of
 from bucketlog.leases.notes import is_abandoned
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import ReleaseWait
@@ -37,11 +44,17 @@ UNFENCED: Final = 1 << 62  # as a number of losses: none of the holder's leases 
 
 Holders = dict[str, dict[str, int]]  # by holder and store, how many of the first losses do not apply
 
-_RLIMIT_LOCKS: Final = 10
-_NAMES_A_HOLDER: Final = 1 << 62
 _SUSPENDED_LOOK_S: Final = 0.1
 
 _own_file: list[HolderFile] = []
+
+
+class Descent(NamedTuple):
+    """What a process's ancestors and its limit show."""
+
+    holders: list[str]
+    periods: dict[str, int]  # in which each holder started it, where that is known
+    unbroken: set[str]  # the holders to which both variable and ancestors lead, so that no label has gone missing
 
 
 def announce() -> None:
@@ -51,17 +64,13 @@ def announce() -> None:
             os.environ[HOLDERS_VARIABLE] = encode_holders(holders | {own_id(): {}})
 
 
-def publish(line: Line) -> None:
+def publish(line: Line, left_by_exec: Iterable[Line]) -> None:
     """It may raise `OSError`. Calls must not overlap."""
     if not _own_file:
-        above: list[str] = []
+        above = Above([], {})
         with suppress(LeaseLost):
-            above = list(holders_above())
-        _own_file.append(HolderFile(own_id(), above))
-        if sys.platform == "linux":
-            with suppress(OSError, ValueError):  # the hard limit has been lowered
-                limits = _NAMES_A_HOLDER | int(own_id(), 16), resource.getrlimit(_RLIMIT_LOCKS)[1]
-                resource.setrlimit(_RLIMIT_LOCKS, limits)
+            above = Above(list(holders_above()), own_descent().periods)
+        _own_file.append(HolderFile(own_id(), [above, *left_by_exec]))
     _own_file[0].write(line)
 
 
@@ -79,43 +88,48 @@ def _decode(text: str) -> Holders:
 
 def holders_above() -> Holders:
     """This process's."""
-    holders = _own_traces() | _decode(os.environ.get(HOLDERS_VARIABLE, ""))
+    holders = holders_of(own_descent(), os.environ)
     holders.pop(own_id(), None)
     return holders
 
 
-def holders_of(pid: int, environ: Mapping[str, str]) -> Holders:
-    """Likewise, another process's."""
-    return _traces(pid) | _decode(environ.get(HOLDERS_VARIABLE, ""))
+def holders_of(descent: Descent, environ: Mapping[str, str]) -> Holders:
+    """Likewise, any process's."""
+    return {holder: {} for holder in descent.holders} | _decode(environ.get(HOLDERS_VARIABLE, ""))
 
 
 @cache
-def _own_traces() -> Holders:
-    return _traces(os.getpid())
+def own_descent() -> Descent:
+    return descent_of(os.getpid(), os.environ)
 
 
-def _traces(pid: int) -> Holders:
-    holders = ancestors_of(pid)
-    if sys.platform == "linux" and pid:
-        with suppress(OSError):
-            if (limit := resource.prlimit(pid, _RLIMIT_LOCKS)[0]) > _NAMES_A_HOLDER:
-                holders.append(marked := f"{limit - _NAMES_A_HOLDER:x}")
-                holders += listing.above if (listing := read_listing(marked)) else []
-    return {holder: {} for holder in holders}
+def descent_of(pid: int, environ: Mapping[str, str]) -> Descent:
+    holders, named = ancestors_of(pid), _decode(environ.get(HOLDERS_VARIABLE, ""))
+    unbroken, periods = named.keys() & holders, dict[str, int]()
+    if limit := limit_of(pid):
+        for holder in set(filter(limit.names, [*holders, *named])) or filter(limit.names, holders_with_files()):
+            if listing := read_listing(holder):
+                holders += [holder, *listing.above]
+                periods |= listing.periods_above | {holder: limit.period}
+    return Descent(holders, periods, unbroken)
 
 
-def holders_fences(checkout: Checkout, holders: Holders, parents: Sequence[ParentLease]) -> list[Fence]:
+def holders_fences(
+    checkout: Checkout, holders: Holders, descent: Descent, parents: Sequence[ParentLease]
+) -> list[Fence]:
     """For a process with those ancestors. One that has said which of its leases the work is under adds no more."""
     store_id = checkout.store_id.hex()
     fences: list[Fence] = []
     for holder, stores in holders.items():
         if (heard := stores.get(store_id, 0)) == UNFENCED or (listing := read_listing(holder)) is None:
             continue
-        if not any((it.holder, it.store_id) == (holder, store_id) and it.binds() for it in parents):
-            if refusal := _refusal_after_loss(holder, listing, store_id, heard):
+        labels = [it for it in parents if (it.holder, it.store_id) == (holder, store_id)]
+        if not any(it.binds() for it in labels):
+            period = None if labels or holder in descent.unbroken else descent.periods.get(holder)
+            if refusal := _refusal_after_loss(holder, listing, store_id, heard, period):
                 return [Refusal(refusal)]
             leases = (it for it in listing.leases.values() if it.store_id == store_id)
-            fences += (HoldersFence(checkout, holder, listing, it, heard) for it in leases)
+            fences += (HoldersFence(checkout, holder, listing, it, heard, period) for it in leases)
     return fences
 
 
@@ -137,9 +151,12 @@ class Refusal:
 class HoldersFence:
     """An ancestor's lease, on a write that may be no part of its work, and so goes on once that is let go."""
 
-    def __init__(self, checkout: Checkout, holder: str, listing: Listing, lease: Listed, heard: int) -> None:
+    def __init__(
+        self, checkout: Checkout, holder: str, listing: Listing, lease: Listed, heard: int, period: int | None
+    ) -> None:
         self._checkout, self._holder, self._path, self._heard = checkout, holder, listing.path, heard
         self._lease: Listed | None = lease
+        self._period = period
 
     @property
     def key(self) -> bytes:
@@ -162,7 +179,7 @@ class HoldersFence:
         while True:
             has_died = is_abandoned(Path(self._path))  # asked first, so that its last words are read
             listing = read_listing(self._holder)
-            if listing and _refusal_after_loss(self._holder, listing, store_id, self._heard):
+            if listing and _refusal_after_loss(self._holder, listing, store_id, self._heard, self._period):
                 return False
             self._lease = lease = listing.leases.get(block) if listing else None
             if lease is None:
@@ -191,9 +208,16 @@ class HoldersFence:
         return False
 
 
-def _refusal_after_loss(holder: str, listing: Listing, store_id: str, heard: int) -> str:
+def _refusal_after_loss(holder: str, listing: Listing, store_id: str, heard: int, period: int | None) -> str:
+    """`period` is that in which the holder started the program, if any block may have done so."""
+    for it in listing.forgotten.get(store_id, ()):
+        if period is not None and min(it.since, LAST_PERIOD) <= period < it.until and it.number > heard:
+            return (
+                f"Process {pid_of(holder)} lost {describe(it.name)}, and may have started this program for that lease. "
+                "If it did not, start the program again."
+            )
     loss = listing.losses.get(store_id)
-    return _refusal(holder, listing.path, loss.name) if loss and loss.number > heard else ""
+    return _refusal(holder, listing.path, loss.name) if loss and loss.since is not None and loss.number > heard else ""
 
 
 def _refusal(holder: str, path: str, name: str) -> str:
@@ -206,7 +230,7 @@ def _refusal(holder: str, path: str, name: str) -> str:
 
 
 def _in_forked_child() -> None:
-    _own_traces.cache_clear()
+    own_descent.cache_clear()
     while _own_file:
         _own_file.pop().disown()
 

@@ -15,16 +15,20 @@ class Losses:
     count: int = 0
     forgotten: int = 0
     latest: str = ""  # its name
+    since: int | None = None  # the period that began with the earliest block whose loss refuses descendants
     runner: object = None  # whose jobs had the latest ones
     before_runner: int = 0  # how many came before those
 
-    def add(self, name: str, runner: object) -> int:
+    def add(self, name: str, period: int, runner: object) -> int:
         """Gives its number."""
         if runner is not self.runner:
             self.runner, self.before_runner = runner, self.count
-        self.latest = name
+        self.latest, self.since = name, period if self.since is None else min(period, self.since)
         self.count += 1
         return self.count
+
+    def forget(self) -> None:
+        self.forgotten, self.since = self.count, None
 
     def refusal(self, heard: int) -> str:
         """For a write that is clear of that many. Empty if it may go ahead."""
