@@ -9,10 +9,28 @@ writes were over. At 3 s, 42 of 100 reached their timeout of 30 s. Release 0.2.3
 store that does not wait takes at most 9 trips. With writers up to 0.3 s away, 1 of 100 random fleets was over, by a third.
 Nothing was lost.
 
-Cause: A lost race costs three trips in place of two, and the winner's round three in place of one. Losers race several times
-before one of them becomes the combiner.
+Cause: A lost race costs three trips in place of two, and the winner's round three in place of one. So the winner wins again. It
+read the bell only if the last round was under 3 s old, which its own never was, and kept the others out for as long as it wrote.
+At 3 s from the bucket, a store that does not wait did the same.
 
-Fix: None yet. Raising the bound on a prompt spare from 2 s to 8 s gained nothing. It needs a combiner to arise after fewer
-races.
+Fix: In part. That limit now grows with the writer's latency. And in a store that waits, a winner lists the inbox beside the swap
+that makes it the combiner. Below, simulated writers make five writes each, over eight seeds. Each cell has the median and the
+longest wait in seconds, and how many writes were over the bound.
 
-Test: `test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits`, expected to fail.
+| Writers | Bound | Before | With the longer limit | Also with the listing |
+|---|---|---|---|---|
+| 10 at 0.7 s | 12.1 | 3.5, 11, none | 3.5, 11, none | 4.0, 10, none |
+| 3 at 1.2 s | 18.1 | 3.8, 45, 16 of 120 | 7.3, 21, 6 | 7.4, 17, none |
+| 10 at 1.2 s | 18.1 | 7.5, 37, 72 of 400 | 7.5, 24, 60 | 7.5, 21, 3 |
+| 10 at 3 s | 39.7 | 9.2, timed out at 200, 131 of 400 | 27, 77, 85 | 25, 64, 106 |
+| 10 at 3 s, with no wait | 39.7 | 3.1, 162, 73 of 400 | 13, 35, none | The same |
+
+Medians rise because a writer that had the log to itself now shares it. A first version added three trips to the limit for everyone.
+That changed the course of a near crowd, for no gain, so the limit is now the same as before up to 0.5 s. Raising the bound on a
+prompt spare from 2 s to 8 s gained nothing.
+
+What is left is that the others are served only in the winner's fourth round, after 13 trips. It could hear them a round sooner by reading
+the bell while it confirms its first. That has not been tried.
+
+Test: `test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits`, expected to fail, and
+`test_a_far_writer_that_keeps_winning_lets_the_others_through`.

@@ -262,6 +262,8 @@ class Machine:
         if is_unread and is_few and now < read_by and (is_claim or _is_busy(facts)):
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
+        if known.is_own and known.waits_for_spares and swap.info.combiner == self.id:
+            return [Ear.GLANCE, swap]  # or its first round as the combiner, which is a long one, would serve nobody
         return [*(self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []), swap]
 
     def _overhear(self, facts: Facts) -> list[Action]:
@@ -286,7 +288,9 @@ class Machine:
 
 
 def _is_busy(facts: Facts) -> bool:
-    return (header := facts.known.header) is None or facts.time - header.position.time < _BUSY_S
+    """A round can be three trips old by the time that its own maker has confirmed it."""
+    busy_s = max(_BUSY_S, 1 + 4 * facts.latency_s)
+    return (header := facts.known.header) is None or facts.time - header.position.time < busy_s
 
 
 def _has_company(facts: Facts, now: float) -> bool:
