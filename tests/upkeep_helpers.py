@@ -82,7 +82,7 @@ async def bulk_import(db, values, **options):
     changes = Changes(
         [key.encode() for key in values], [encode_value(v, "") for v in values.values()], [0] * len(values)
     )
-    run = write_run(shelf := checkout.scratch(), iter([newest_by_key(changes)]))
+    run = write_run(shelf := checkout.local.scratch(), iter([newest_by_key(changes)]))
     return (await Landing(checkout, Workspace(shelf), [run]).commit(**options)).commit
 
 

@@ -44,6 +44,6 @@ async def test_a_large_head_does_not_keep_its_looks_from_overlapping():
         assert len((await checkout.head()).encode()) > 20_000
         before = world.bucket.count("GET", "head", "b")
         for _ in range(3):
-            checkout.want_fresh(0)
+            checkout.poller.want_fresh(0)
             await asyncio.sleep(0.05)
         assert world.bucket.count("GET", "head", "b") - before == 3

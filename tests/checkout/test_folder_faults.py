@@ -13,7 +13,7 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 from bucketlog import DiskError, Diverged, Error, JoinRefused
 from bucketlog.api.database import checkout_of
 from bucketlog.local.state_file import Change, StateFile
-from bucketlog.replica.residence import Residence
+from bucketlog.places.residence import Residence
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -90,7 +90,7 @@ async def test_a_damaged_copy_that_history_has_passed_is_kept_and_catches_up():
     [
         lambda db: db.import_file(io.BytesIO(b'{"key": "k", "value": 1}\n'), "jsonl"),
         lambda db: Residence(checkout_of(db).client, checkout_of(db).folder).is_home(None),
-        lambda db: checkout_of(db).env.offload(checkout_of(db).scratch),
+        lambda db: checkout_of(db).env.offload(checkout_of(db).local.scratch),
         lambda db: db.put("k", 1),
         lambda db: db.sync(),
     ],

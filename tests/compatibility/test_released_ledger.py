@@ -23,7 +23,7 @@ async def load(world, released):
     """One commit for each version, so that a claim still has its grant's."""
     db = (await world.start("user")).db
     checkout = checkout_of(db)
-    await asyncio.sleep(released["time"] - checkout.client.time())
+    await asyncio.sleep(released["time"] - checkout.clock.time())
     for _, rows in groupby(sorted(released["records"], key=lambda row: row[2]), lambda row: row[2]):
         await checkout.commit(Request(ledger.writes_of({SYSTEM + key.encode(): it.encode() for key, it, _ in rows})))
     assert await states(db) == released["states"]
@@ -67,7 +67,7 @@ async def test_every_job_goes_on_once_and_in_its_order(released):
             ("deploy 1", "deploy 3"),
         ]:
             assert events.index(f"-{first}") < events.index(f"+{then}")
-        holds = checkout_of(db).view().scan(keys.HOLDS, prefix_end(keys.HOLDS))
+        holds = checkout_of(db).local.view().scan(keys.HOLDS, prefix_end(keys.HOLDS))
         assert all(key.startswith(keys.LIMITS) or value == b"0" for key, value, _ in holds)
 
 
@@ -76,7 +76,7 @@ async def test_a_held_job_that_the_first_release_cancelled_waits_again_when_it_i
     """That release dropped the fields that it did not know, and left the ties."""
     with World() as world:
         db = await load(world, released := LEDGERS["ledger-c3467f6"])
-        entry = ledger.load(checkout_of(db).view(), "held")
+        entry = ledger.load(checkout_of(db).local.view(), "held")
         stored = replace(entry.stored, after=[]).ended("cancelled", released["time"])
         await checkout_of(db).commit(ledger.transition(entry, stored, ""))
         await db.jobs.retry("held")

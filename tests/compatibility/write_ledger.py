@@ -50,9 +50,9 @@ async def write(world, path):
     await db.jobs.cancel("deploy 2")  # its place in line stays
     await db.commit(submit=[job("waiting"), job("permitted", name="deploy", site="c")])
     checkout = checkout_of(db)
-    now = checkout.client.time()
+    now = checkout.clock.time()
     await checkout.update(lambda view: manage.cancellation(ledger.load(view, "tied"), now))  # as a rewind does
-    rows = [row for start in (keys.LEDGER, keys.GRANTS) for row in checkout.view().scan(start, prefix_end(start))]
+    rows = [row for start in (keys.LEDGER, keys.GRANTS) for row in checkout.local.view().scan(start, prefix_end(start))]
     records = [[key[1:].decode(), value.decode(), version] for key, value, version in rows]
     states = {job.id: job.state for job in await db.jobs.list()}
     path.write_text(json.dumps({"time": now, "states": states, "records": records}) + "\n")

@@ -101,7 +101,7 @@ class Story:
 
     async def recover(self, node, target, *, killed_after_s=None, **options):
         helper = node.machine.new_node()
-        bucket = self.world.bucket.place(node.db._checkout.bucket.url).client(helper.name)
+        bucket = self.world.bucket.place(node.db._checkout.url).client(helper.name)
         work = helper.spawn(aio.recover(node.machine.path, to=target, environment=helper.env, bucket=bucket, **options))
         await asyncio.wait([work], timeout=killed_after_s)
         if work.done():

@@ -13,7 +13,7 @@ from test_chained_disasters import Story
 from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
 
 from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused, Unavailable
-from bucketlog.checkout import kept_copies
+from bucketlog.local.folder import kept_copies
 from bucketlog.protocol import names
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog_lab.simulation import virtual
@@ -53,7 +53,7 @@ class Saga(Story):
         rng, survived = self.rng, self.strike()
         if not self.place.objects:
             self.untraceable |= {commit for commit in self.commits.values() if commit > RECOVERY_GAP}
-        nodes = [node for node in self.nodes if node.db._checkout.bucket.url == self.url]
+        nodes = [node for node in self.nodes if node.db._checkout.url == self.url]
         if not nodes:
             return False
         if rng.random() < 0.5:

@@ -53,11 +53,11 @@ def outcomes(job):
 
 
 def holds_left(db):
-    return [key for key, _, _ in checkout_of(db).view().scan(keys.HOLDS, prefix_end(keys.HOLDS))]
+    return [key for key, _, _ in checkout_of(db).local.view().scan(keys.HOLDS, prefix_end(keys.HOLDS))]
 
 
 async def end_as_old_runner(db, id, state):
     """0.1.0 rewrites the job's own records, and knows nothing of what waits for it."""
     checkout = checkout_of(db)
     entry = await checkout.read(lambda view: ledger.load(view, id), 0)
-    await checkout.commit(ledger.transition(entry, entry.stored.ended(state, checkout.client.time()), ""))
+    await checkout.commit(ledger.transition(entry, entry.stored.ended(state, checkout.clock.time()), ""))

@@ -20,7 +20,7 @@ def backlog(count, seconds=lambda n: 0):
 
 async def slots_in_line(db):
     await db.sync()
-    return [key for key, _, _ in db._checkout.view().scan(keys.IDLE, prefix_end(keys.IDLE))]
+    return [key for key, _, _ in db._checkout.local.view().scan(keys.IDLE, prefix_end(keys.IDLE))]
 
 
 async def require_done_once(db, starts, count):
@@ -49,9 +49,9 @@ async def test_a_backlog_is_sorted_once_it_is_over():
         await asyncio.sleep(1)
         await start_runner(world, "runner", starts.definition(), concurrency=100)
         await until(lambda: len(starts) > 1000)
-        assert not laptop.db._checkout.view().tables.runs
+        assert not laptop.db._checkout.local.view().tables.runs
         await require_done_once(laptop.db, starts, 3000)
-        await until(lambda: laptop.db._checkout.view().tables.runs)
+        await until(lambda: laptop.db._checkout.local.view().tables.runs)
 
 
 @virtual

@@ -126,7 +126,7 @@ def test_cancelling_by_filter_sets_no_job_free_on_the_way(world):
         assert len(await db.jobs.cancel_many(name="job")) == 1200
         assert [job.id for job in await db.jobs.list("pending")] == ["other"]
         assert holds_left(db) == []
-        assert not any(ledger.load(checkout_of(db).view(), each["id"]).stored.ready_at for each in chain)
+        assert not any(ledger.load(checkout_of(db).local.view(), each["id"]).stored.ready_at for each in chain)
         assert await db.jobs.retry_many(name="job") == []  # a person cancelled them
         assert len(await db.jobs.retry_many("cancelled")) == 1200
         assert [(queue.ready, queue.held) for queue in await db.queues.list()] == [(2, 1199)]

@@ -43,7 +43,9 @@ def deploy(id, site="a", seconds=3, **more):
 
 
 def claimable(db):
-    return [keys.waiting_id(key) for key, _, _ in checkout_of(db).view().scan(keys.WAITING, prefix_end(keys.WAITING))]
+    return [
+        keys.waiting_id(key) for key, _, _ in checkout_of(db).local.view().scan(keys.WAITING, prefix_end(keys.WAITING))
+    ]
 
 
 @pytest.mark.parametrize("is_known_first", [True, False])

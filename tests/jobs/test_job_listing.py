@@ -46,10 +46,10 @@ async def test_the_newest_are_the_last_of_the_whole_listing(seed):
             for id in rng.sample(range(1500), 100):
                 changes |= some_changes(rng, str(id))
             await db._checkout.commit(Request(ledger.writes_of(changes)))
-            if number >= 41 and db._checkout.view().tables.runs:  # when runs are folded is drawn at random
+            if number >= 41 and db._checkout.local.view().tables.runs:  # when runs are folded is drawn at random
                 break
-            db._checkout.compact()
-        view = db._checkout.view()
+            db._checkout.local.compact()
+        view = db._checkout.local.view()
         assert view.tables.parts and view.tables.runs and view.layers
         everything = await db.jobs.list()
         assert {job.state for job in everything} == set(STATES)

@@ -6,8 +6,8 @@ from importlib.metadata import version
 from job_world import start_runner, until
 
 from bucketlog.api.database import checkout_of
-from bucketlog.checkout import Polling
 from bucketlog.jobs.definitions import JobDefinition
+from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.loop import run
 

@@ -205,9 +205,9 @@ async def test_marks_of_format_1_are_read_and_then_stored_as_structs(world, star
     await asyncio.sleep(70)
     assert times(starts) == ["08:01"] * (state == "active")
     await runner.db.schedules.resume("job")
-    assert json.loads(checkout.view().get(schedules.mark_key("job"))[0]) == [EPOCH_S + 86_460, 3600]
+    assert json.loads(checkout.local.view().get(schedules.mark_key("job"))[0]) == [EPOCH_S + 86_460, 3600]
     await runner.db.schedules.pause("job")
-    assert checkout.view().get(schedules.mark_key("job"))[0] == b"null"
+    assert checkout.local.view().get(schedules.mark_key("job"))[0] == b"null"
 
 
 @virtual

@@ -66,7 +66,7 @@ async def test_jobs_that_are_released_together_start_by_priority(world, starts):
 async def test_a_delay_counts_from_the_call_although_the_submitters_date_was_rounded_down(world, starts, monkeypatch):
     await start_runner(world, "runner", starts.definition())
     db = (await world.start("script", follow=False)).db
-    bucket = checkout_of(db).client.clock.bucket
+    bucket = checkout_of(db).clock.bucket
     monkeypatch.setattr(bucket, "time", lambda exact=bucket.time: exact() - 0.9)
     await db.put("last", 1)
     called_at = true_time()

@@ -168,7 +168,7 @@ async def test_a_runner_at_max_jobs_leaves_the_line_and_takes_no_next_step(world
     jobs = [{"name": "job", "id": "long", "args": {"seconds": 100}}, {"name": "job", "id": "short"}]
     await runner.db.commit(submit=[*jobs, {"name": "job", "id": "next", "after": ["short"]}])
     await asyncio.sleep(20)
-    assert not list(checkout_of(runner.db).view().scan(keys.IDLE, keys.IDLE + b"\xff"))
+    assert not list(checkout_of(runner.db).local.view().scan(keys.IDLE, keys.IDLE + b"\xff"))
     assert ((await runner.working).done, sorted(starts.ids)) == (2, ["long", "short"])
     with pytest.raises(InvalidInput, match="max_jobs"):
         await runner.db.work(starts.definition(), max_jobs=0)

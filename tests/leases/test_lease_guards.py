@@ -156,10 +156,10 @@ async def test_a_sweeper_closes_no_grant_whose_heartbeat_it_could_not_revoke(hel
 async def test_a_sweeper_sits_out_the_whole_wait_after_recover():
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
-        await checkout.commit(Request(grants.recovery_writes(checkout.view())))
+        await checkout.commit(Request(grants.recovery_writes(checkout.local.view())))
         sweep(a)
         await asyncio.sleep(grants.MAX_TTL_S - 1)
-        assert version_of(checkout.view(), grants.RECOVERY)
+        assert version_of(checkout.local.view(), grants.RECOVERY)
 
 
 @virtual

@@ -48,7 +48,7 @@ async def test_a_holder_that_relocks_at_once_lets_a_waiter_in(distance_s, hold_s
                 with suppress(LeaseHeld):
                     async with holder.db.lease("x", wait=wait) as lease:
                         turns.append("holder")
-                        rows = checkout_of(holder.db).view().scan(WAITERS, prefix_end(WAITERS))
+                        rows = checkout_of(holder.db).local.view().scan(WAITERS, prefix_end(WAITERS))
                         passed.extend(ticket for ticket, _, version in rows if version < lease.generation)
                         await asyncio.sleep(hold_s)
 

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, joined_records, records, until
 
 from bucketlog import InvalidInput
-from bucketlog.checkout import Polling
 from bucketlog.maintenance.census import counted
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import unwanted_snapshots
@@ -17,6 +16,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.segments import SegmentRef
@@ -38,7 +38,7 @@ def grants_made(log):
 
 @virtual
 async def test_bucket_head_and_disk_stay_bounded_under_endless_writes(monkeypatch):
-    monkeypatch.setattr("bucketlog.replica.trail.MOST_RECEIPT_BYTES", 10_000)  # to scale, or they grow all along
+    monkeypatch.setattr("bucketlog.stored_log.trail.MOST_RECEIPT_BYTES", 10_000)  # to scale, or they grow all along
     with World(tuning=UNASKED) as world:
         a, b = await world.start("a"), await world.start("b")
         await a.db.gc(keep_history=30, remember=True)

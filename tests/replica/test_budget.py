@@ -7,9 +7,8 @@ import pytest
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
-from bucketlog.checkout import Polling
 from bucketlog.maintenance.census import counted, is_worth_a_commit
-from bucketlog.replica.budget import machine_pace_s, share_of_polls
+from bucketlog.protocol.polling import Polling, machine_pace_s, share_of_polls
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -56,7 +55,7 @@ async def test_the_owner_sets_the_budget_and_machines_share_it():
 
 
 def count_of(node):
-    polling = Polling.of(checkout_of(node.db).view())
+    polling = Polling.of(checkout_of(node.db).local.view())
     return polling.machines, polling.checkouts
 
 

@@ -69,7 +69,7 @@ async def test_the_rounds_are_found_in_a_head_whose_origin_moves_during_the_poll
         await write(meanwhile)
         world.bucket.heal(hold)
         assert hold.fired and (await syncing).commit == 15 + meanwhile
-        checkout_of(follower.db).check(thorough=True)
+        checkout_of(follower.db).local.check(thorough=True)
 
 
 @virtual

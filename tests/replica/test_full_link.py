@@ -81,7 +81,7 @@ async def test_only_what_is_lacking_is_read_of_a_segment_unless_that_fails(fault
         link = world.bucket.downlinks["follower"] = Downlink(1e9)
         struck = fault and world.bucket.inject(fault, "GET", "lineages/", client="follower", count=1)
         assert (await follower.db.sync()).commit == before[0] + 40
-        checkout_of(follower.db).check(thorough=True)
+        checkout_of(follower.db).local.check(thorough=True)
         assert struck.fired if fault else link.carried_bytes < 1.15 * (position(world).log_bytes - before[1])
 
 

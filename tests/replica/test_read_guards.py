@@ -25,7 +25,7 @@ async def writer_and_reader(world, **options):
 async def held_poll(world, node):
     """The bucket has answered it, and the reply waits."""
     reply = world.bucket.inject("hold_reply", "GET", names.HEAD, client=node.name, count=1)
-    polling = node.spawn(checkout_of(node.db).poll())
+    polling = node.spawn(checkout_of(node.db).poller.poll())
     await asyncio.sleep(0.05)
     assert reply.held
     return reply, polling
@@ -108,11 +108,11 @@ async def test_a_reply_that_a_later_one_has_passed_changes_nothing(meanwhile):
         saved = await (node.db.rewind(1) if meanwhile == "rewind" else node.db.put("k", 3))
         await reader.db.sync()
         checkout = checkout_of(reader.db)
-        before = checkout.health.header, checkout.health.etag, checkout.status()
+        before = checkout.health.header, checkout.health.etag, checkout.local.status()
         assert not polling.done()
         early.release()
         assert await polling
-        assert (checkout.health.header, checkout.health.etag, checkout.status()) == before
+        assert (checkout.health.header, checkout.health.etag, checkout.local.status()) == before
         assert reader.db.position.commit == saved.commit
 
 
@@ -124,7 +124,7 @@ async def test_a_poll_that_fails_does_not_go_on_to_ask_for_all_of_head():
     with World() as world:
         _, reader = await writer_and_reader(world)
         throttle = world.bucket.inject("slow_down")
-        assert not await checkout_of(reader.db).poll()
+        assert not await checkout_of(reader.db).poller.poll()
         assert throttle.fired == 1
 
 

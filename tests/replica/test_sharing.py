@@ -153,7 +153,7 @@ async def test_a_poll_may_be_satisfied_by_a_neighbours():
         await asyncio.sleep(0.1)
 
         async def look(node):
-            checkout_of(node.db).want_fresh(max_age_s=0.05)
+            checkout_of(node.db).poller.want_fresh(max_age_s=0.05)
             await asyncio.sleep(0.05)
 
         await asyncio.gather(*(node.spawn(look(node)) for node in nodes))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.names import TRAIL
-from bucketlog.replica.trail import Stretch, extend_trail, is_on_trail
+from bucketlog.stored_log.trail import Stretch, extend_trail, is_on_trail
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

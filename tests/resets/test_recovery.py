@@ -214,7 +214,7 @@ async def test_verify_repairs_a_checkout_and_a_damaged_one_cannot_recover():
         await bulk_import(a.db, {f"k/{n}": n for n in range(100)})
         expected = await records(a.db)
         assert not (await a.db.verify()).repaired
-        path = a.db._checkout.view().tables.parts[2].path
+        path = a.db._checkout.local.view().tables.parts[2].path
         path.write_bytes(path.read_bytes()[::-1])
         with pytest.raises(Corrupt, match="another checkout"):
             await recover(a)

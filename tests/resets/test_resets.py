@@ -42,7 +42,7 @@ async def test_a_damaged_copy_is_repaired_before_it_is_published():
         await bulk_import(a.db, MANY)
         await a.db.put("k/0001", "new")
         expected = await records(a.db)
-        for part in a.db._checkout.view().tables.parts:
+        for part in a.db._checkout.local.view().tables.parts:
             data = bytearray(part.path.read_bytes())
             data[20] ^= 1
             part.path.write_bytes(data)
@@ -162,7 +162,7 @@ async def test_a_reset_that_cannot_read_what_others_wrote_meanwhile_writes_nothi
         await hold.reached()
         await fill(b.db, 120, prefix="other")
         await a.db.sync()
-        await a.env.offload(a.db._checkout.compact)
+        await a.env.offload(a.db._checkout.local.compact)
         world.bucket.inject("hang", "GET", "lineages/", client="a")
         hold.release()
         with pytest.raises(Unavailable):

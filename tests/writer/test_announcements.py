@@ -104,4 +104,4 @@ async def test_a_lone_writer_announces_nothing():
     with World(tuning=TUNING) as world:
         a = await world.start("a")
         await a.db.commit(put=records(3000))
-        assert [frame.verdicts() for frame in checkout_of(a.db).recent_frames()] == [bytes([Verdict.COMMITTED])]
+        assert [frame.verdicts() for frame in checkout_of(a.db).local.recent_frames()] == [bytes([Verdict.COMMITTED])]

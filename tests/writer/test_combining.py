@@ -217,7 +217,7 @@ async def test_a_writer_that_was_kept_waiting_gives_each_new_combiner_a_full_ter
             for _ in range(seconds * 10):
                 head = HeadBytes(world.bucket.read("head")).whole()
                 at = head.position
-                frame = Draft(at.lineage, at.commit, at.digest).frame(at, checkout_of(a.db).client.time())
+                frame = Draft(at.lineage, at.commit, at.digest).frame(at, checkout_of(a.db).clock.time())
                 world.bucket.write("head", head.then(frame, head.index, CombinerInfo(name, crowd=1), Tuning()).encode())
                 await asyncio.sleep(0.1)
 

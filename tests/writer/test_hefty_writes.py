@@ -9,9 +9,9 @@ from msgspec.json import encode
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.pages import Pages
+from bucketlog.protocol.polling import POLLING_KEY, Polling
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes
-from bucketlog.replica.budget import POLLING_KEY, Polling
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World

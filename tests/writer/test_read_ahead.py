@@ -105,7 +105,7 @@ async def test_a_combiner_reads_its_repaired_copy_and_not_the_damaged_one():
         await asyncio.sleep(3)
         checkout = checkout_of((node := combiner_among(world, nodes)).db)
         builder = checkout._committer.writer.rounds.builder
-        head, old = await checkout.head(), checkout.view()
+        head, old = await checkout.head(), checkout.local.view()
         builder._records(old, head.combining).entries[b"k/0"] = b'"wrong"', 1
         repaired = type(old)(old.status, type(old.tables)(old.tables.parts, old.tables.runs), old.layers)
         assert builder._records(repaired, head.combining).get(b"k/0") == old.get(b"k/0")

@@ -15,7 +15,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import encode_attachment
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
-from bucketlog.replica.trail import TRAIL
+from bucketlog.stored_log.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
 from bucketlog.writer import large

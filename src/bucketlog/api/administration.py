@@ -16,9 +16,10 @@ from bucketlog.api.results import (
 )
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LocalView, Polling
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import (
     is_number,
     require_commit_number,
@@ -26,6 +27,7 @@ from bucketlog.protocol.documents import (
 )
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
 from bucketlog.tasks import Progress
@@ -128,7 +130,7 @@ class AsyncAdministration(AsyncWrites):
         message = require_message(message)
         checkout = self._checkout
         return Saved.of(
-            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.client.clock.latest))
+            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.clock.latest))
         )
 
     async def backup(
@@ -141,7 +143,7 @@ class AsyncAdministration(AsyncWrites):
         """
         from bucketlog.copies.backup import back_up
 
-        async with client_at(self._checkout, url, endpoint, profile) as to:
+        async with client_at(self._checkout.client, url, endpoint, profile) as to:
             return await back_up(self._checkout, to, progress)
 
     async def move(
@@ -161,7 +163,7 @@ class AsyncAdministration(AsyncWrites):
         from bucketlog.copies.move import move
 
         message = require_message(message)
-        async with client_at(self._checkout, url, endpoint, profile) as to:
+        async with client_at(self._checkout.client, url, endpoint, profile) as to:
             return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
 
     async def endpoints(self, *, add: Sequence[str] = (), remove: Sequence[str] = (), force: bool = False) -> list[str]:
@@ -194,7 +196,7 @@ class AsyncAdministration(AsyncWrites):
         if not dry_run:
             at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
         holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
-        return Upgrade(self._checkout.bucket.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run)
+        return Upgrade(self._checkout.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run)
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
         """Do the merging, snapshot and collection that are due, and name those that were done.
@@ -209,11 +211,11 @@ class AsyncAdministration(AsyncWrites):
         return list(map(str, await keep_up(self._checkout, eager=True, fences=ambient_fences(self._checkout))))
 
 
-def client_at(checkout: Checkout, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
+def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
     for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
         if not (isinstance(text, str) and text) and (text is not None or name == "url"):
             raise InvalidInput(f"`{name}` must be text that is not empty.")
-    return aclosing(checkout.client.at(url, endpoint, profile))
+    return aclosing(client.at(url, endpoint, profile))
 
 
 async def keep_up_if_overdue(checkout: Checkout) -> list[str]:

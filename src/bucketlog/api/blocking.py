@@ -23,11 +23,11 @@ from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import PendingRead, Scan, View, read_record
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import LocalView
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import running_jobs
 from bucketlog.leases.grants import DEFAULT_TTL_S
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import encode_key
 from bucketlog.tasks import call_on
 
@@ -299,8 +299,8 @@ class Database(Writes):
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""
         self._thread.require_same_process()
         checkout, max_staleness = self._inner._checkout, self._inner._max_staleness
-        if checkout.note_read():
-            call_on(self._thread.loop, checkout.wake)
+        if checkout.poller.note_read():
+            call_on(self._thread.loop, checkout.poller.wake)
         with checkout.noting_damage():
             if view := checkout.fresh_view(max_staleness):
                 return reader(view)

@@ -34,12 +34,14 @@ from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
-from bucketlog.checkout import Checkout, LocalView, Polling, as_errand, kept_copies, naming_writes
+from bucketlog.checkout import Checkout, as_errand, naming_writes
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.job_clock import current_clock
 from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
+from bucketlog.local.folder import kept_copies
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.divergence import require_kept, require_lineage
 from bucketlog.protocol.documents import (
     encode_key,
@@ -50,6 +52,7 @@ from bucketlog.protocol.documents import (
     require_message,
 )
 from bucketlog.protocol.places import Home
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.tasks import call_on, run_all, stop
 
@@ -216,13 +219,13 @@ class AsyncDatabase(AsyncAdministration):
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
             digest=held.position.digest.hex(),
-            url=checkout.bucket.url,
+            url=checkout.url,
             path=str(checkout.folder.parent),
             state=state,
             problem=problem,
             confirmed_age_s=None if held.confirmed_at is None else max(0, checkout.env.now() - held.confirmed_at),
             changed_at=held.position.time,
-            disk_bytes=checkout.disk_bytes(),
+            disk_bytes=checkout.local.disk_bytes(),
             bucket=bucket,
             kept_copies=list(map(str, kept_copies(checkout.folder))),
             copy_of=copy_of,
@@ -593,7 +596,7 @@ async def _unpin_old_files(checkout: Checkout) -> None:
     while True:
         await asyncio.sleep(_UNPIN_EVERY_S)
         with suppress(Error):
-            checkout.status()
+            checkout.local.status()
 
 
 async def _keep_up_the_store(checkout: Checkout) -> None:

@@ -12,9 +12,10 @@ from bucketlog.api.ordering import ordered
 from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import LocalView, naming_writes
+from bucketlog.checkout import naming_writes
 from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import require_limit
 from bucketlog.protocol.proposals import Request
 
@@ -65,7 +66,7 @@ class AsyncJobLedger:
         def plan(view: LocalView) -> Request | None:
             nonlocal request, route
             route = jobs[id].queue or Survey(view, 0).route_of(jobs[id].name)
-            request = submissions.adding(view, jobs, checkout.client.clock.latest())
+            request = submissions.adding(view, jobs, checkout.clock.latest())
             return replace(request, message=f"submit job {id}") if request.writes.keys else None
 
         if request.writes.keys and (
@@ -73,7 +74,7 @@ class AsyncJobLedger:
         ):
             written = dict(zip(request.writes.keys, request.writes.values, strict=True))[keys.job_key(id)]
             entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
-            return replace(entry.show(checkout.client.time()), queue=route, created=True)
+            return replace(entry.show(checkout.clock.time()), queue=route, created=True)
         # It may be pruned between the two reads.
         return await self._load(id, max_staleness=0) or await self.submit(
             name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
@@ -97,7 +98,7 @@ class AsyncJobLedger:
         start = require_id_prefix(id_prefix)
 
         def listing(view: LocalView) -> builtins.list[Job]:
-            now = checkout.client.time()
+            now = checkout.clock.time()
             return [*map(Survey(view, now).explained, list_jobs(view, state, name, limit, now, start))]
 
         return await read_whole_ledger(checkout, listing, self._database._max_staleness)
@@ -134,7 +135,7 @@ class AsyncJobLedger:
         id = model.require_id(id)
 
         def shown(view: LocalView) -> Job | None:
-            entry, now = ledger.load(view, id), checkout.client.time()
+            entry, now = ledger.load(view, id), checkout.clock.time()
             return Survey(view, now).explained(entry.show(now)) if entry else None
 
         return await checkout.read(shown, max_staleness)
@@ -177,7 +178,7 @@ class AsyncJobLedger:
         id = model.require_id(id)
 
         def plan(view: LocalView) -> Request | None:
-            return manage.changing(view, manage.delete, [id], checkout.client.clock.latest())
+            return manage.changing(view, manage.delete, [id], checkout.clock.latest())
 
         if dry_run:
             return await checkout.read(plan, 0) is not None
@@ -285,7 +286,7 @@ class AsyncJobLedger:
         checkout = self._database._checkout
         id = model.require_id(id)
 
-        now = checkout.client.clock.latest
+        now = checkout.clock.latest
         with naming_writes():
             await checkout.update(lambda view: changing(view, change, [id], now()), ambient_fences(checkout))
             return await self._load(id, max_staleness=None)

@@ -51,7 +51,7 @@ async def init_async(
 
     shadow_outer_checkout(folder := _folder(path))
     async with aclosing(_client(url, timeout, environment, bucket)) as client:
-        if (traits := Traits(sse, sse_kms_key_id)).sse and isinstance(client.bucket, S3Bucket):
+        if (traits := Traits(sse, sse_kms_key_id)).sse:
             client.bucket.traits.choose(traits)
         await create_store(client, folder)
         try:
@@ -131,8 +131,7 @@ def open_async(
             require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(opened_at := _located(path))
         client = _client(membership.url, timeout, environment, bucket)
-        if isinstance(client.bucket, S3Bucket):
-            client.bucket.traits.recall(folder)
+        client.bucket.traits.recall(folder)
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
         announce()
         return AsyncDatabase(checkout, max_staleness, follow, opened_at)
@@ -173,7 +172,7 @@ async def recover_async(
         )
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
-        async with nullcontext() if to is None else client_at(checkout, to, endpoint, profile) as target:
+        async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:
             return await recover(
                 checkout, message, dry_run, ambient_fences(checkout), target, force, discard, pruned_in
             )

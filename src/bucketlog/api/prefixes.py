@@ -5,8 +5,9 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
+from bucketlog.local.view import LocalView
 from bucketlog.protocol import documents
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes, prefix_end

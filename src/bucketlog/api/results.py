@@ -6,13 +6,13 @@ from typing import Any, Literal, Self
 
 from msgspec import Struct
 
-from bucketlog.checkout import Polling
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.grants import Grant
 from bucketlog.protocol import position as log_position
 from bucketlog.protocol.documents import decode_value, is_number
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.tuning import Tuning
 

@@ -36,7 +36,7 @@ class AsyncRunners:
         name = require_label(name, "runner's name", MAX_ID_BYTES)
         await checkout.settle_doubts()
         if runners := await checkout.read(lambda view: to_drain(view, name), 0):
-            await checkout.commit(draining(runners, checkout.client.clock.latest()), ambient_fences(checkout))
+            await checkout.commit(draining(runners, checkout.clock.latest()), ambient_fences(checkout))
         return runners
 
 
@@ -53,7 +53,7 @@ class AsyncQueues:
 
         checkout, max_staleness = self._database._checkout, self._database._max_staleness
         return await read_whole_ledger(
-            checkout, lambda view: Survey(view, checkout.client.time()).queues(), max_staleness
+            checkout, lambda view: Survey(view, checkout.clock.time()).queues(), max_staleness
         )
 
     async def pause(self, name: str) -> bool:

@@ -29,7 +29,7 @@ class AsyncScheduleBook:
         from bucketlog.jobs.schedules.schedule_changes import Planner
 
         checkout = self._database._checkout
-        return await checkout.read(lambda view: Planner(checkout, view).listing(), self._database._max_staleness)
+        return await checkout.read(lambda view: Planner(checkout.clock, view).listing(), self._database._max_staleness)
 
     @ordered
     async def apply(

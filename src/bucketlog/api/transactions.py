@@ -175,5 +175,5 @@ class Transaction:
         from bucketlog.jobs.ledger import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
-        latest = self._checkout.client.clock.latest()
+        latest = self._checkout.clock.latest()
         return ledger.joined(request, submissions.adding(self._view._view, self._jobs, latest))

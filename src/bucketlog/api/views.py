@@ -7,9 +7,8 @@ from itertools import chain, repeat
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
 from bucketlog.api.results import Record
-from bucketlog.checkout import LocalView
 from bucketlog.errors import Corrupt, Error
-from bucketlog.local.view import Columns
+from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
 
 if TYPE_CHECKING:

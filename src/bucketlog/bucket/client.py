@@ -40,6 +40,7 @@ from bucketlog.tasks import stop
 T = TypeVar("T")
 
 REQUEST_TIMEOUT_S = 5.0
+HEAD_TIMEOUT_S = 2.0
 _LONGEST_TIMEOUT_S = 8.0
 _MISSES_BEFORE_LISTING = 2
 _UPLOAD_TIMEOUT_FACTOR = 4
@@ -184,11 +185,6 @@ class BucketClient:
         """The best guess at the bucket's clock. What starts, expires or is deleted by it asks `clock` for a bound."""
         return self.clock.time()
 
-    def fine_time(self) -> float:
-        """`time` can lag by a second. This machine's clock fills that in when it agrees so far."""
-        coarse, own = self.time(), self.env.wall_time()
-        return own if coarse <= own < coarse + 1 else coarse
-
     def short_timeout_s(self, least_s: float) -> float:
         longest_s = min(_LONGEST_TIMEOUT_S, 0.8 * self.patience_s)  # a read that waits for a hung one has time left
         return max(least_s, min(longest_s, 3 * self.latency_s))
@@ -322,6 +318,13 @@ class BucketClient:
         """One try at a whole object."""
         reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s)
         return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
+
+    async def get_start(self, key: str, length: int) -> Fetched | Unknown:
+        """One try at an object's first bytes, with a short timeout."""
+        reply = await self.with_short_timeout(
+            HEAD_TIMEOUT_S, lambda timeout_s: self.bucket.get(key, length=length, timeout_s=timeout_s)
+        )
+        return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
         """`decode` checks the bytes, and raises `Corrupt` unless they are the object's.

@@ -7,9 +7,12 @@ Everything else is `Unknown`, which has no body and no truth value, so no caller
 import enum
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
-from typing import Final, NoReturn, Protocol
+from typing import TYPE_CHECKING, Final, NoReturn, Protocol
 
 from msgspec import Struct
+
+if TYPE_CHECKING:
+    from bucketlog.bucket.traits import TraitSource
 
 CREATE: Final = "*"  # in place of an ETag: write only if there is no such object
 WHATEVER: Final = "whatever"  # in place of an ETag: write in any case. Only for an object that proves nothing
@@ -100,6 +103,17 @@ class Traffic(Struct):
     )
 
 
+class Capabilities(Struct, frozen=True):
+    """What differs between kinds of bucket."""
+
+    sorted_listings: bool  # otherwise a listing has no order and no `after`, and its prefix is empty or ends in "/"
+    md5_etags: bool  # otherwise an ETag never says anything of the bytes
+
+
+GENERAL_PURPOSE: Final = Capabilities(sorted_listings=True, md5_etags=True)
+DIRECTORY: Final = Capabilities(sorted_listings=False, md5_etags=False)  # S3 Express One Zone
+
+
 class Bucket(Protocol):
     """Keys are relative to the store's prefix. Each call is one request, never resent, and raises nothing.
 
@@ -110,6 +124,16 @@ class Bucket(Protocol):
     url: str
     traffic: Traffic
     server: str  # the `Server` header of its last answer, which only picks the default for a new place
+    capabilities: Capabilities
+    is_portable: bool  # a `twin` works on another thread or, once pickled, in another process
+    traits: "TraitSource"
+
+    @property
+    def keys_and_settings(self) -> object:
+        """Only to compare: it changes when a new `twin` would start with others."""
+
+    def has_current_keys(self) -> bool:
+        """Whether a request could be signed without waiting for keys."""
 
     def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
         """Meanwhile a program that fails to give keys is run again after that long at most."""
@@ -123,6 +147,9 @@ class Bucket(Protocol):
 
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "Bucket":
         """A new handle on another place: on the same server with the same credentials, unless told otherwise."""
+
+    def twin(self) -> "Bucket":
+        """A new handle on this place. It starts with what this one has learnt, and shares nothing that changes."""
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
@@ -152,6 +179,9 @@ class Bucket(Protocol):
 
     async def delete(self, keys: Sequence[str], *, timeout_s: float) -> Deleted | Unknown:
         """Delete up to 1,000 keys."""
+
+    async def lifecycle_threat(self, *, timeout_s: float) -> str | Unknown:
+        """The rule that would take this place's objects away, for people. Empty if the server shows none."""
 
     def time(self) -> float | None:
         """The bucket's clock in Unix seconds, carried forward from its replies; None before the first."""

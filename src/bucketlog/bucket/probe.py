@@ -13,7 +13,6 @@ from bucketlog.bucket import lifecycle
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.replication import REPLICATED
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
@@ -67,14 +66,10 @@ async def require_refusal_of_deleted(bucket: Bucket, env: Environment, timeout_s
 
 async def require_lasting(client: BucketClient, deadline: Deadline, expiration: str) -> None:
     """`expiration` is what a reply said of an object there. It is all there is to go by if the rules are hidden."""
-    if not isinstance(bucket := client.bucket, S3Bucket):
-        return
+    bucket = client.bucket
 
     async def attempt(wait_s: float) -> str | Unknown:
-        rules = await bucket.configuration("lifecycle", "LifecycleConfiguration", timeout_s=wait_s)
-        if isinstance(rules, Unknown):
-            return "" if rules.status in lifecycle.NOT_TOLD else rules
-        return lifecycle.threat_in(rules, bucket.location.prefix)
+        return await bucket.lifecycle_threat(timeout_s=wait_s)
 
     threat = lifecycle.threat_of(expiration) or await client.ask(Action.READ, attempt, deadline)
     if isinstance(threat, Unknown):
@@ -91,21 +86,21 @@ class _Probe:
         self._deadline = Deadline(env, timeout_s)
         self._folder = f"probe/{env.random.getrandbits(96):024x}"
         self._keys = [f"{self._folder}/{number}" for number in range(RACES)]
-        self._traits = bucket.traits if isinstance(bucket, S3Bucket) else None
+        self._traits = bucket.traits
         self._bodies_made = 0
         self._may_have_written = False
         self.expiration = ""
 
     async def run(self, keep: bool) -> None:
-        if self._traits and self._traits.origin:  # one try, since a recovery's origin may be gone
+        if self._traits.origin:  # one try, since a recovery's origin may be gone
             await self._traits.origin.refresh(self._deadline.request_timeout_s())
         # At once, since some servers take seconds over each race. And each to its end, or a PUT could outlive its key.
         ends = await asyncio.gather(*map(self._test, self._keys), return_exceptions=True)
         if failures := [end for end in ends if end is not None]:
             raise max(failures, key=lambda failure: isinstance(failure, JoinRefused))
-        if keep and isinstance(self._bucket, S3Bucket):
+        if keep:
             await require_lasting(self._client, self._deadline, self.expiration)
-            await self._settle(Action.PROBE, self._bucket.traits.publish)
+            await self._settle(Action.PROBE, self._traits.publish)
 
     async def _test(self, key: str) -> None:
         first = await self._race(key, None)
@@ -151,7 +146,7 @@ class _Probe:
             nonlocal racers
             bodies = [self._new_body() for _ in range(racers)]
             sent.extend(bodies)
-            traits = self._traits.known if self._traits else None
+            traits = self._traits.known
             answers = await asyncio.gather(*(self._put(key, body, replaces, wait_s) for body in bodies))
             winners.extend(body for body, answer in zip(bodies, answers, strict=True) if isinstance(answer, Stored))
             if len(winners) > 1:
@@ -179,7 +174,7 @@ class _Probe:
 
     def _unquote_etags(self, tried: Traits | None) -> None:
         """A true condition was refused. Its other spelling must pass this race, and every test that follows."""
-        if not self._traits or not tried or tried.bare_etags:
+        if not tried or tried.bare_etags:
             raise self._unsafe("refuses a write whose If-Match is true, or serves outdated reads")
         self._traits.known = replace(tried, bare_etags=True)
 

@@ -13,13 +13,14 @@ from urllib.parse import quote
 
 from msgspec.structs import replace
 
-from bucketlog.bucket import replies
+from bucketlog.bucket import lifecycle, replies
 from bucketlog.bucket.checksums import has_checksum_of
 from bucketlog.bucket.credentials import Credentials, Resolver
 from bucketlog.bucket.dialer import Dialer
 from bucketlog.bucket.http import Pool, Reply
 from bucketlog.bucket.interface import (
     CREATE,
+    GENERAL_PURPOSE,
     WHATEVER,
     Deleted,
     Fetched,
@@ -72,6 +73,9 @@ class S3Bucket:
     The first PUT reads the place's `traits` beforehand, unless a checkout's note has given them.
     """
 
+    capabilities = GENERAL_PURPOSE
+    is_portable = True
+
     def __init__(self, url: str, env: Environment, environ: Mapping[str, str] | None = None) -> None:
         self.location = parse_location(url)
         self.url = self.location.url
@@ -96,6 +100,10 @@ class S3Bucket:
     def keys(self) -> Credentials | None:
         """The newest that it or a twin has found."""
         return self._resolver.keys
+
+    @property
+    def keys_and_settings(self) -> object:
+        return self.keys, self.settings
 
     def has_current_keys(self) -> bool:
         return self._resolver.has_current_keys()
@@ -124,7 +132,6 @@ class S3Bucket:
         return other
 
     def twin(self) -> "S3Bucket":
-        """For another event loop. It starts with what this one has learnt, and shares nothing that changes."""
         twin = S3Bucket(self.url, self._env, self._environ)
         twin._clock = copy.copy(self._clock)
         twin._resolver, twin._detour = self._resolver.twin(twin._signing_time), self._detour
@@ -225,6 +232,12 @@ class S3Bucket:
         """One of the bucket's own settings, such as `versioning`."""
         read = partial(replies.read_configuration, root_tag=root_tag)
         return await self._request("GET", None, {name: ""}, {}, b"", timeout_s, read)
+
+    async def lifecycle_threat(self, *, timeout_s: float) -> str | Unknown:
+        rules = await self.configuration("lifecycle", "LifecycleConfiguration", timeout_s=timeout_s)
+        if isinstance(rules, Unknown):
+            return "" if rules.status in lifecycle.NOT_TOLD else rules
+        return lifecycle.threat_in(rules, self.location.prefix)
 
     async def list(
         self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None, names: int = 0

@@ -162,6 +162,11 @@ class Timekeeper:
         is_disputed = self._env.now() < self._disputed_until and not self.is_proven
         return min(self.earliest(), self._env.wall_time()) if is_disputed else self.earliest()
 
+    def fine_time(self) -> float:
+        """`time` can lag by a second. This machine's clock fills that in when it agrees so far."""
+        coarse, own = self.time(), self._env.wall_time()
+        return own if coarse <= own < coarse + 1 else coarse
+
     def latest_likely(self) -> float:
         """It is no later than this, unless dates that have settled are wrong."""
         return max(self._candidates())

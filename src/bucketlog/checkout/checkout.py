@@ -2,9 +2,9 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
-from functools import cached_property, partial
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
@@ -13,25 +13,28 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
+from bucketlog.checkout.faces import LocalData, PollControl, Rebuilder
 from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.disk import is_absent, unusable
 from bucketlog.local.state import CopyStatus
+from bucketlog.places.aliases import ProbeDenied
+from bucketlog.places.residence import require_format
 from bucketlog.protocol import divergence
-from bucketlog.protocol.frames import Decision, Verdict
+from bucketlog.protocol.frames import Decision, Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
+from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState, in_doubt
-from bucketlog.replica.aliases import ProbeDenied
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
-from bucketlog.replica.residence import require_format
-from bucketlog.replica.restore import restore, view_at
+from bucketlog.replica.restore import view_at
 from bucketlog.replica.tidying import keep_compact
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.calls import earlier_runs
@@ -82,7 +85,15 @@ class Health(NamedTuple):
 class Checkout:
     """All that the layers above may do with the log: `read`, `commit`, `update`, `sync` and `rounds`.
 
-    `client` gives them the bucket's other objects and its time. Call it on its loop, unless a method says otherwise.
+    The rest is in five faces, so that code which needs only one can take that in place of the whole checkout:
+
+    - `local`: what this machine holds.
+    - `poller`: when it asks for news.
+    - `clock`: the bucket's time.
+    - `client`: the bucket's objects, other than `head` and the inbox.
+    - `rebuilder`: for a recovery.
+
+    Call it on its loop, unless a method says otherwise.
     """
 
     def __init__(self, folder: Path, store_id: bytes, client: BucketClient, interval_s: float | None = None) -> None:
@@ -93,7 +104,7 @@ class Checkout:
         self.timeout_s = client.patience_s
         self._local = local = LocalCopy(folder, env, store_id)
         self._log = log = Log(client, local, store_id, interval_s)
-        self._replica, self._poller = replica, poller = log.replica, log.poller
+        self._replica, self._poller = log.replica, log.poller
         self._access = WriteAccess(folder, client)
         self._doubts = Doubts(folder)
         self._saved_by_host: Decision | None = None
@@ -106,26 +117,12 @@ class Checkout:
         self._marks: list[Mark] = []
         self._readings: dict[asyncio.Task[Any], None] = {}
 
-        # Following the log.
-        self.changed, self.poll, self.rounds = replica.changed, poller.poll, log.rounds
-        self.changes_in, self.want_fresh = log.changes_in, poller.want_fresh
-        self.watching, self.wake, self.note_read = poller.watching, poller.wake, poller.note_read
-        self.rest = poller.rest
-        # What this machine holds, with no claim that it is current.
-        self.status, self.view = local.status, local.view
-        self.frames_after, self.recent_frames = local.frames_after, local.recent_frames
-        self.attachments = local.attachments
-        # Its disk. All but `scratch` are slow.
-        self.scratch, self.folded_parts = local.scratch, local.folded_parts
-        self.check, self.compact, self.purge = local.check, local.compact, local.purge
-        self.disk_bytes, self.view_at = local.disk_bytes, partial(view_at, client, local)
-        # Writing.
-        self.require_write_access, self.residence = self._access.require, replica.residence
-        # For a recovery, which has no `head` to follow.
-        self.keep_copy, self.is_proven_prefix = replica.catch_up.keep_copy, replica.catch_up.is_proven_prefix
-        self.relocate, self.clone_copy = replica.relocate, local.clone
-        self.apply_salvaged = partial(replica.catch_up.apply, store_id=store_id, confirmation=None)
-        self.restore_salvaged = partial(restore, client, local, confirmation=None)
+        self.local: LocalData = local
+        self.poller: PollControl = log.poller
+        self.clock = client.clock
+        self.status, self.view, self.watching = local.status, local.view, log.poller.watching  # only for the runner
+        self.rebuilder = Rebuilder(client, local, log.replica)
+        self.changed, self.residence = log.replica.changed, log.replica.residence
 
     @cached_property
     def _committer(self) -> "Committer":
@@ -151,6 +148,10 @@ class Checkout:
         return self.client.bucket
 
     @property
+    def url(self) -> str:
+        return self.bucket.url
+
+    @property
     def bulletin(self) -> Bulletin | None:
         """What this machine's processes share, if they can."""
         return self._replica.bulletin
@@ -172,7 +173,7 @@ class Checkout:
         """When a checkout that is awake should have heard from the bucket again."""
         heard_at = self._replica.known.confirmed_at
         with suppress(Error):  # another process may be polling for this one
-            heard_at = max(heard_at, ((status := self.status()) and status.confirmed_at) or -math.inf)
+            heard_at = max(heard_at, ((status := self._local.status()) and status.confirmed_at) or -math.inf)
         return heard_at + 2 * self._poller.schedule.interval_s(self._replica.known.pace_s(self.env.tuning))
 
     @property
@@ -245,6 +246,21 @@ class Checkout:
         """Like `sync`, giving all of `head`. With `only_index` it is a hint, and may have no rounds."""
         return await self.while_progressing(self._log.index_of_head() if only_index else self._log.whole_head())
 
+    def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
+        """Batches of the rounds in (after, through], from the local copy or the bucket."""
+        return self._log.rounds(after, through)
+
+    async def changes_in(self, frame: Frame) -> Changes:
+        return await self._log.changes_in(frame)
+
+    async def view_at(self, head: Head, snapshot: SnapshotRef, round: int) -> LocalView:
+        """The records after a past round, built beside the local copy."""
+        return await view_at(self.client, self._local, head, snapshot, round)
+
+    async def is_proven_prefix(self, held: Position, head: Head) -> bool:
+        """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
+        return await self._replica.catch_up.is_proven_prefix(held, head)
+
     async def while_progressing(self, reading: Awaitable[T]) -> T:
         """Raises `Unavailable` once a whole timeout passes in which no object arrives, and no slow one moves."""
         task = asyncio.ensure_future(reading)
@@ -266,7 +282,7 @@ class Checkout:
                 if self.client.progress != progress:
                     headway = self.client.headway()
                 elif not (was_frozen or headway.was_made()):
-                    raise self.client.unavailable(f"catch up with {self.bucket.url}")
+                    raise self.client.unavailable(f"catch up with {self.url}")
             raise Error(CLOSED)
         finally:
             del self._readings[task]
@@ -300,7 +316,7 @@ class Checkout:
                 if view is None:
                     await self.sync()
             except Unavailable as error:
-                if max_staleness_s is None and (status := self.status()) and status.is_diverged:
+                if max_staleness_s is None and (status := self._local.status()) and status.is_diverged:
                     raise divergence.diverged("so the bucket last showed, and it cannot be asked again") from error
                 raise
             finally:
@@ -366,7 +382,7 @@ class Checkout:
         await self.residence.require(self.head)
         seen: HeadHeader | CopyStatus | None = None
         with self.noting_damage():
-            seen = self._replica.known.header or self.status()
+            seen = self._replica.known.header or self._local.status()
         if seen is None or seen.origins is None:
             require_format(self.bucket, await self.head())
 
@@ -398,6 +414,9 @@ class Checkout:
             raise
         finally:
             borrowing_writes.pop(write, None)
+
+    async def require_write_access(self, patience_s: float | None = None) -> None:
+        await self._access.require(patience_s)
 
     async def _require_writable(self) -> None:
         await self.require_home()

@@ -7,9 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
-from bucketlog.bucket.moves import find_moved
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
@@ -23,12 +21,13 @@ from bucketlog.local.folder import (
     set_folder_aside,
     write_membership,
 )
+from bucketlog.places.moves import find_moved
+from bucketlog.places.residence import has_remains, new_home
+from bucketlog.places.whereabouts import note_whereabouts
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import HeadBytes, first_head
 from bucketlog.protocol.places import FORWARD_BYTES, Closed
 from bucketlog.protocol.position import Position, genesis
-from bucketlog.replica.residence import has_remains, new_home
-from bucketlog.replica.whereabouts import note_whereabouts
 from bucketlog.tasks import Progress
 
 
@@ -119,8 +118,7 @@ async def _join(
             position = await checkout.sync()
         if read_membership(folder) != (joined := replace(joined, url=client.bucket.url)):
             write_membership(folder, joined, env.random.randbytes(4).hex())
-        if isinstance(client.bucket, S3Bucket):
-            client.bucket.traits.note_in(folder)
+        client.bucket.traits.note_in(folder)
         note_whereabouts(client, folder, (checkout.health.head or await checkout.head()).index.home)
         return position
     finally:
@@ -138,7 +136,7 @@ def _holds_a_position(checkout: Checkout) -> bool:
                 source = f" from {note.url}" if note else ""
                 raise divergence.diverged(
                     f"it belongs to another store, {status.position.store_id.hex()}{source}, "
-                    f"and {checkout.bucket.url} holds store {checkout.store_id.hex()}"
+                    f"and {checkout.url} holds store {checkout.store_id.hex()}"
                 )
             checkout._local.check(thorough=True, recount=False)
             return True

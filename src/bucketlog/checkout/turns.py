@@ -103,7 +103,7 @@ class Turn:
 
     async def claim_right_of_way(self, request: Request, seconds: float) -> None:
         """Plain writes take no turn, so have them held back from all that the request rests on."""
-        until = self._checkout.client.fine_time() + min(seconds, LONGEST_CLAIM_S)
+        until = self._checkout.clock.fine_time() + min(seconds, LONGEST_CLAIM_S)
         claims = {claim.key: claim for claim in (Claimed(*keys, until) for keys in _ranges_read_by(request))}
         self._records |= dict.fromkeys(claims)
         await self.send(Request(Writes(list(claims), list(map(msgspec.json.encode, claims.values())))))

@@ -9,7 +9,6 @@ from msgspec import Struct
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import LeaseInfo, Status
-from bucketlog.checkout import LocalView
 from bucketlog.errors import Diverged, Error, Unavailable
 from bucketlog.history.events import Commit
 from bucketlog.jobs.ledger import keys, ledger
@@ -17,6 +16,7 @@ from bucketlog.jobs.ledger.listing import latest_failures, read_whole_ledger
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import Job
 from bucketlog.leases.grants import open_grants
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end, show_key
 
 _KEPT = 100  # commits, jobs and errors
@@ -63,7 +63,7 @@ class Activity(logging.Handler):
         self._samples: deque[tuple[float, int]] = deque()
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._note(record.getMessage(), self._checkout.client.time())
+        self._note(record.getMessage(), self._checkout.clock.time())
 
     async def picture(self) -> Picture:
         client = self._checkout.client
@@ -118,7 +118,7 @@ class Activity(logging.Handler):
             self._leases_seen = now, counts
 
     def _read_jobs(self, view: LocalView) -> tuple[dict[str, int], list[Job]]:
-        survey = Survey(view, now := self._checkout.client.time())
+        survey = Survey(view, now := self._checkout.clock.time())
         jobs = [survey.explained(entry.show(now)) for id in self._job_ids if (entry := ledger.load(view, id))]
         return count_unfinished_jobs(view), jobs
 
@@ -127,13 +127,13 @@ class Activity(logging.Handler):
         now, (seen_at, seen_commit) = self._checkout.env.now(), self._failures_seen
         if commit == seen_commit or now - seen_at < _FAILURES_EVERY_S:
             return []
-        self._failures_seen, time = (now, commit), self._checkout.client.time()
+        self._failures_seen, time = (now, commit), self._checkout.clock.time()
         with suppress(Diverged, Unavailable):  # the status says so
             return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
         return []
 
     def _note_failed(self, jobs: list[Job]) -> None:
-        now = self._checkout.client.time()
+        now = self._checkout.clock.time()
         for job in jobs:
             for attempt in job.attempts[-1:]:
                 if attempt.outcome in ("failed", "timeout", "lost") or job.state == "lost":

@@ -9,7 +9,6 @@ from typing import Any
 
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.results import Saved
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import Checkout, Fence, witnessed_by
 from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
 from bucketlog.cli.parsing import parse
@@ -35,9 +34,9 @@ async def serve(checkout: Checkout, guest: Guest) -> None:
     if command.name not in COMMANDS or is_long or args.verbose:
         raise _Declined
     folder, membership = open_folder(Path(request.cwd, args.directory), request.environ, request.cwd)
-    if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.bucket.url, checkout.store_id.hex()):
+    if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.url, checkout.store_id.hex()):
         raise _Declined
-    if not (isinstance(checkout.bucket, S3Bucket) and checkout.bucket.has_current_keys()):
+    if not checkout.bucket.has_current_keys():
         raise _Declined
     session = _GuestSession(args, checkout, guest)
     try:

@@ -8,13 +8,14 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.cli import logs
 from bucketlog.cli.activity import count_leases, count_unfinished_jobs
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs.ages import Ages
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import Queue
+from bucketlog.local.view import LocalView
 
 _SURVEY_EVERY_S = 10.0
 _OUTAGE_S = 10.0
@@ -71,15 +72,15 @@ class _Checkout(Collector):
 
     def _local_copy(self) -> Iterator[Metric]:
         checkout = self._checkout
-        view = checkout.view()
+        view = checkout.local.view()
         position, age_s = view.position, view.status.age_s(checkout.env)
         info = GaugeMetricFamily("bucketlog_info", "The store and its lineage.", labels=["url", "lineage"])
-        info.add_metric([checkout.bucket.url, position.lineage.hex()], 1)
+        info.add_metric([checkout.url, position.lineage.hex()], 1)
         yield info
         yield _gauge("commit", "The commit that this checkout shows.", position.commit)
         yield _gauge("confirmation_age_seconds", "Since the bucket last confirmed the local copy.", age_s)
         yield _gauge("last_change_timestamp_seconds", "When the log last changed.", position.time)
-        yield _gauge("disk_bytes", "The size of the local copy.", checkout.disk_bytes())
+        yield _gauge("disk_bytes", "The size of the local copy.", checkout.local.disk_bytes())
         leases = GaugeMetricFamily("bucketlog_leases", "Open leases in the store.", labels=["kind"])
         yield _labelled(leases, count_leases(view))
         jobs = GaugeMetricFamily("bucketlog_jobs", "Unfinished jobs in the store.", labels=["state"])
@@ -93,7 +94,7 @@ class _Checkout(Collector):
     def _by_queue(self, view: LocalView) -> Iterator[Metric]:
         """Finding the failures reads the whole ledger, so frequent scrapes share one survey."""
         if (now := self._checkout.env.now()) - self._queues[0] >= _SURVEY_EVERY_S:
-            self._queues = now, Survey(view, self._checkout.client.time()).queues()
+            self._queues = now, Survey(view, self._checkout.clock.time()).queues()
         for name, field, help in _QUEUE_GAUGES:
             family = GaugeMetricFamily(f"bucketlog_queue_{name}", help, labels=["queue"])
             yield _labelled(family, {queue.name: getattr(queue, field) for queue in self._queues[1]})

@@ -130,4 +130,4 @@ async def dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetim
     if not isinstance(when, timedelta):
         return when
     await db.sync()
-    return checkout_of(db).client.time() - when.total_seconds()
+    return checkout_of(db).clock.time() - when.total_seconds()

@@ -23,14 +23,15 @@ from bucketlog.bucket.client import (
 )
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import TRAITS
-from bucketlog.checkout import Checkout, has_remains, original_of, require_format
+from bucketlog.checkout import Checkout
 from bucketlog.copies.unlisted import require_listed, shared_outputs
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.jobs.output.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.maintenance.unfinished import uploads_among
+from bucketlog.places.residence import has_remains, require_format
+from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
@@ -224,7 +225,7 @@ class Copier:
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
-        elif not is_tested and isinstance(to.bucket, S3Bucket):  # a rule or an encryption may have come since
+        elif not is_tested:  # a rule or an encryption may have come since
             head = await to.until_answered(Action.READ, f"read {to.bucket.url}/head", partial(to.get, names.HEAD))
             await require_lasting(to, Deadline(to.env, to.patience_s), head.expiration)
             publish = partial(to.bucket.traits.publish, REQUEST_TIMEOUT_S)
@@ -233,11 +234,10 @@ class Copier:
 
     async def _take_encryption(self) -> None:
         """What the store asks for now, unless the target has traits of its own."""
-        if isinstance(self._source.bucket, S3Bucket) and isinstance(self._to.bucket, S3Bucket):
-            self._to.bucket.traits.origin = self._source.bucket.traits
-            for client, traits in (self._source, self._source.bucket.traits), (self._to, self._to.bucket.traits):
-                read = partial(traits.refresh, REQUEST_TIMEOUT_S)
-                await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
+        self._to.bucket.traits.origin = self._source.bucket.traits
+        for client, traits in (self._source, self._source.bucket.traits), (self._to, self._to.bucket.traits):
+            read = partial(traits.refresh, REQUEST_TIMEOUT_S)
+            await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
 
     async def _has_left(self, forward: Forward) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""

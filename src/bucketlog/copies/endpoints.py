@@ -6,10 +6,15 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.settings import parse_endpoint
-from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, is_alias, is_at, require_format
+from bucketlog.checkout import Checkout, Fence, LargeWrite
 from bucketlog.errors import Conflict, InvalidInput, NotLive, Unavailable
 from bucketlog.leases.grants import JOB_LEASES, open_grants
+from bucketlog.local.view import LocalView
+from bucketlog.places.aliases import is_alias
+from bucketlog.places.residence import require_format
+from bucketlog.places.whereabouts import is_at
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.judge import Judge, RecentRounds
@@ -63,12 +68,12 @@ async def _changed(checkout: Checkout, home: Home, added: list[str], removed: li
         raise InvalidInput("An endpoint cannot be removed through itself. Point the AWS settings at one that stays.")
     for name in new:
         if not is_same_endpoint(name, checkout.bucket.endpoint):
-            await _require_alias(checkout, name, force)
+            await _require_alias(checkout.client, name, force)
     return wanted
 
 
-async def _require_alias(checkout: Checkout, name: str, force: bool) -> None:
-    client, is_shown, reason = checkout.client, None, ""
+async def _require_alias(client: BucketClient, name: str, force: bool) -> None:
+    is_shown, reason = None, ""
     if name:  # only the AWS settings can lead to Amazon
         async with aclosing(client.at(client.bucket.url, name)) as candidate:
             candidate.patience_s /= 3

@@ -18,17 +18,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
 from bucketlog.bucket.probe import waits_after_moving
-from bucketlog.checkout import (
-    Checkout,
-    Fence,
-    LargeWrite,
-    LocalView,
-    mark_end,
-    new_home,
-    not_home,
-    original_of,
-    require_format,
-)
+from bucketlog.checkout import Checkout, Fence, LargeWrite
 from bucketlog.copies.backup import Copier
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.jobs.ledger import keys
@@ -36,7 +26,10 @@ from bucketlog.jobs.output import output
 from bucketlog.leases import expiry
 from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
+from bucketlog.local.view import LocalView
 from bucketlog.maintenance.collection import garbage_test
+from bucketlog.places.residence import new_home, not_home, require_format
+from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes
@@ -58,6 +51,7 @@ from bucketlog.resets.standing import (
     replace_head,
 )
 from bucketlog.snapshots.reports import Move
+from bucketlog.stored_log.end_marks import mark_end
 from bucketlog.tasks import Progress, in_lanes, run_all
 
 _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
@@ -77,7 +71,7 @@ async def move(
         at = head.position
         if is_same_address(checkout.bucket, to.bucket):
             return Move(to.bucket.url, at.commit, at.lineage.hex(), 0, 0)
-    async with aclosing(checkout.client.at(url or checkout.bucket.url)) as old:
+    async with aclosing(checkout.client.at(url or checkout.url)) as old:
         return await _Mover(checkout, old, to, message, progress).run(fences)
 
 
@@ -195,7 +189,7 @@ class _Mover:
         advice = f"Delete again any job that was deleted during the move to {to.bucket.url}"
         try:
             if listed := [entry.key for entry in await to.whole_listing(names.OUTPUTS)]:
-                view = self._checkout.view()
+                view = self._checkout.local.view()
                 pruned = await self._env.offload(partial(output.pruned_in, view, listed))
                 if has_followed or view.position.chain == opening.chain:
                     await to.delete(pruned)
@@ -275,8 +269,8 @@ class _Mover:
                 await run_all([turn := asyncio.create_task(self._take_a_turn()), self._list_heartbeats()])
                 lost_races, is_current = 0, turn.result()
             else:
-                is_current = await checkout.poll(whole=True)
-            head, etag, view = checkout.health.head, checkout.health.etag, checkout.view()
+                is_current = await checkout.poller.poll(whole=True)
+            head, etag, view = checkout.health.head, checkout.health.etag, checkout.local.view()
             if not is_current or head is None or head.position != view.position:
                 await retry.pause(longest_s=0.5)
             elif self._copier.lacking_bytes(head) > _PAUSED_BYTES:
@@ -344,7 +338,7 @@ class _Mover:
         waits = waits_after_moving(self._old.bucket, to.bucket, index.waits_for_spares)
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=waits)
-        opened = last.then_noting(id, self._note, index, to.fine_time(), self._env.tuning)
+        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
         spare = names.spare_after(at)

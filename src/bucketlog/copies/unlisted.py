@@ -4,11 +4,12 @@ from collections.abc import Collection
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Unavailable
 from bucketlog.history.outputs import END
 from bucketlog.jobs.ledger.listing import entries
 from bucketlog.jobs.output.output import prefix_of
+from bucketlog.local.view import LocalView
 from bucketlog.tasks import in_lanes
 
 

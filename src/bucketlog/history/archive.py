@@ -8,7 +8,7 @@ from typing import Final, TypeVar
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Fetched
-from bucketlog.checkout import Checkout, read_manifest, read_part, read_segment
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.history import reading
 from bucketlog.local.disk import disk_errors, require_room
@@ -24,6 +24,8 @@ from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.outlines import Outline, SegmentOutline
 from bucketlog.protocol.records import Changes, shared_prefix
 from bucketlog.protocol.segments import SegmentRef, decode_outline
+from bucketlog.stored_log.rounds import read_segment
+from bucketlog.stored_log.snapshots import read_manifest, read_part
 from bucketlog.tasks import in_lanes
 
 T = TypeVar("T")
@@ -190,12 +192,12 @@ class Archive:
 
     async def open(self, refs: Sequence[PartRef]) -> list[Table]:
         """From the local copy where that has the same file, and otherwise from the bucket."""
-        parts, scratch = self._parts, self._scratch or self.checkout.scratch()
+        parts, scratch = self._parts, self._scratch or self.checkout.local.scratch()
         self._scratch = scratch
 
         async def fetch(ref: PartRef) -> None:
             checkout, path = self.checkout, scratch.path_of(ref)
-            if twins := [part for part in checkout.view().tables.parts if part.ref.checksum == ref.checksum]:
+            if twins := [part for part in checkout.local.view().tables.parts if part.ref.checksum == ref.checksum]:
                 with checkout.noting_damage():
                     await checkout.env.offload(partial(twins[0].check, thorough=True))
                     scratch.take(twins)

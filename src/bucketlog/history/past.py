@@ -10,14 +10,14 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.local.merge import concatenate, cut, newest_by_key, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import with_changes
-from bucketlog.local.view import Tables, digest_after
+from bucketlog.local.view import LocalView, Tables, digest_after
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
@@ -161,7 +161,7 @@ class Past:
 
     async def _replayed(self, snapshot: SnapshotRef, wanted: Wanted) -> list[Table]:
         """The wanted changes since the snapshot, as runs on disk, oldest first."""
-        env, scratch = self._checkout.env, self._checkout.scratch()
+        env, scratch = self._checkout.env, self._checkout.local.scratch()
         runs: list[Table | None] = []
         held, size = list[Changes](), 0
 
@@ -189,7 +189,7 @@ class Past:
                     yield await _changes_through(self._checkout, frame, self.commit, wanted)
 
     def _view_of(self, tables: Tables, under: LocalView | None = None) -> LocalView:
-        status = (under or self._checkout.view()).status
+        status = (under or self._checkout.local.view()).status
         position = replace(status.position, commit=self.commit, lineage=self.lineage)
         return LocalView(replace(status, position=position), tables, under.layers if under else ())
 

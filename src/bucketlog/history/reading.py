@@ -172,7 +172,7 @@ async def changes_in(checkout: Checkout, frame: Frame, is_read: Callable[[int, N
     ]
     held = None
     with checkout.noting_damage():
-        held = checkout.attachments([frame]) if keys else None
+        held = checkout.local.attachments([frame]) if keys else None
     try:
         for key in keys:
             decode = partial(attachment_payload, checkout.store_id)

@@ -9,7 +9,7 @@ from contextlib import aclosing
 from functools import partial
 from typing import Final, NamedTuple
 
-from bucketlog.checkout import Checkout, Fence, LocalView, Untouched
+from bucketlog.checkout import Checkout, Fence, Untouched
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
@@ -17,6 +17,7 @@ from bucketlog.history.differences import Differences, differences
 from bucketlog.history.events import Reverted
 from bucketlog.history.later_writes import REVERTS, LaterWrites
 from bucketlog.local.merge import select
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Changes, Writes

@@ -2,12 +2,13 @@
 
 from typing import Final, NamedTuple
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobClaim
 from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.cron import Mark
 from bucketlog.leases.grants import JOB_LEASES, open_grants
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end
 
 _OVERDUE_S: Final = 60.0
@@ -24,7 +25,7 @@ class Ages(NamedTuple):
 
     @classmethod
     def of(cls, checkout: Checkout, view: LocalView) -> "Ages":
-        now = max(view.position.time, checkout.client.time() - view.status.age_s(checkout.env))
+        now = max(view.position.time, checkout.clock.time() - view.status.age_s(checkout.env))
         rows = view.scan(keys.RUNNING, prefix_end(keys.RUNNING))
         jobs = {key[len(keys.RUNNING) :].decode(): ledger.decode(claim, JobClaim).started_at for key, claim, _ in rows}
         grants = (grant for grant in open_grants(view) if not grant.name.startswith(JOB_LEASES))

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, LocalView, as_errand, naming_writes
+from bucketlog.checkout import Checkout, as_errand, naming_writes
 from bucketlog.errors import Error
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
@@ -20,6 +20,7 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
@@ -58,7 +59,7 @@ async def apply(checkout: Checkout, jobs: Definitions, prune: bool, dry_run: boo
 
     def plan(view: LocalView) -> Request | None:
         planned = [
-            *_applying_schedules(Planner(checkout, view), jobs, prune),
+            *_applying_schedules(Planner(checkout.clock, view), jobs, prune),
             *_applying_limits(view, jobs, prune),
             *_applying_queues(view, jobs, prune),
         ]

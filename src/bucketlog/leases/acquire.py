@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, LocalView, as_errand, may_write_again, require_fences
+from bucketlog.checkout import Checkout, Fence, as_errand, may_write_again, require_fences
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
@@ -18,6 +18,7 @@ from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, commit_and_settle
 from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.line import Line
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
@@ -99,7 +100,7 @@ async def _give_back(checkout: Checkout, lease: HeldLease) -> None:
 def _new_terms(checkout: Checkout, ttl_s: float) -> Terms:
     env, last_round = checkout.env, checkout.position.round + _GRANT_WINDOW_ROUNDS
     token = env.random.randbytes(8).hex()
-    granted_at = round(checkout.client.time(), 3)
+    granted_at = round(checkout.clock.time(), 3)
     return Terms(token, last_round, ttl_s, env.author(), env.process_id(), granted_at, is_in_job=bool(current_clock()))
 
 

@@ -8,12 +8,13 @@ from collections.abc import Sequence
 
 from bucketlog.bucket.client import Action, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
-from bucketlog.checkout import Checkout, Fence, LocalView, naming_writes
+from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
 from bucketlog.leases.expiry import Observations
 from bucketlog.leases.grants import Grant
 from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 
 
@@ -67,7 +68,7 @@ async def _refuse_renewals(checkout: Checkout, grant: Grant) -> None:
         if isinstance(reply, Unknown):
             return reply
         observations.note(grant, reply.etag)
-        observations.save(checkout.view())
+        observations.save(checkout.local.view())
         return None
 
     failure: Unknown | None = await client.ask(Action.WRITE, swap, Deadline(checkout.env, checkout.timeout_s))

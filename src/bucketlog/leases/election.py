@@ -106,7 +106,7 @@ class SweeperElection:
         if isinstance(found := await self._read(), Unknown):
             return False
         seats, etag = found
-        now = checkout.client.time()
+        now = checkout.clock.time()
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
         seats = _seated([*others, own := _Seat(self._rank, now, self._where)])
         if own not in seats:

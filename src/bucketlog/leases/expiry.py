@@ -12,12 +12,13 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored, Unknown
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import RECOVERY, Grant, open_grants
 from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
 from bucketlog.leases.notes import leases_folder, write_note
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.names import HEARTBEATS, round_of
 from bucketlog.protocol.records import State, version_of
@@ -69,7 +70,7 @@ class Observations:
 
     def _is_before_first_renewal(self, grant: Grant) -> bool:
         """Then none can have been deleted. The bucket's clock is trusted for nothing else."""
-        age_s = self._checkout.client.time() - grant.granted_at
+        age_s = self._checkout.clock.time() - grant.granted_at
         return -_DATES_ERROR_S < age_s < _timing(grant).soonest_renewal_s - _DATES_ERROR_S
 
     def note_absent(self, grant: Grant, asked_at: float) -> None:
@@ -93,7 +94,7 @@ class Observations:
         """Until a live holder should have written its heartbeat. The bucket's clock only saves time here."""
         if (seen := self.of(grant)).etag != CREATE:
             return math.inf
-        age_s = max(self._now() - seen.since, self._checkout.client.time() - grant.granted_at)
+        age_s = max(self._now() - seen.since, self._checkout.clock.time() - grant.granted_at)
         return _timing(grant).first_write_s + _FIRST_WRITE_SLACK_S - age_s
 
     def seems_still(self, grant: Grant) -> bool:
@@ -210,7 +211,7 @@ async def _revoked_at(place: Bucket, checkout: Checkout) -> Liveness:
 
 async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
     """Whether the bucket's clock says that a TTL has passed with no renewal. It is a reason to watch, and no more."""
-    stale_before = checkout.client.time() - grant.ttl_s
+    stale_before = checkout.clock.time() - grant.ttl_s
     if grant.granted_at >= stale_before:
         return False
     written_at = await Heartbeat(checkout, grant).written_at(if_absent=grant.granted_at)

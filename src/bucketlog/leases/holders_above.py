@@ -203,7 +203,7 @@ class HoldersFence:
 
     def _is_closed(self) -> bool:
         with suppress(Error):
-            view = self._checkout.view()
+            view = self._checkout.local.view()
             return view.position.commit >= self.generation != version_of(view, self.key)
         return False
 

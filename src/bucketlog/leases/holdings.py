@@ -76,7 +76,7 @@ class Holdings:
         while True:
             await self._is_wanted.wait()
             self._checkout.client.holds_leases = True
-            with self._checkout.watching(Interest.SYSTEM):
+            with self._checkout.poller.watching(Interest.SYSTEM):
                 await self._follow_while_held()
             self._checkout.client.holds_leases = False
             self._is_wanted.clear()
@@ -95,7 +95,7 @@ class Holdings:
                     await retry.pause(longest_s=2 * timing.longest_retry_s)
                 has_polled = True
                 try:
-                    await self._checkout.poll()
+                    await self._checkout.poller.poll()
                 except Error as error:
                     _stop_if_diverged(granted, error)
             if (rest_s := len(granted) * _REST_S_PER_LEASE) > 0.01:
@@ -105,7 +105,7 @@ class Holdings:
         """Returns the age of what it saw."""
         _stop_if_diverged(granted, self._checkout.health.error)
         with suppress(Error), self._checkout.noting_damage():  # the deadlines then stay where they are
-            view = self._checkout.view()
+            view = self._checkout.local.view()
             commit, status = view.position.commit, view.status
             for lease in granted:
                 if lease.open_at_commit == commit or lease.grant.is_held(view):

@@ -10,11 +10,12 @@ from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.leases.grants import read_grant
 from bucketlog.leases.notes import Stamp
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import version_of
 
 if TYPE_CHECKING:

@@ -8,9 +8,8 @@ from typing import Any
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.bucket.interface import Bucket, Fetched, Unknown
-from bucketlog.bucket.moves import find_moved
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.errors import Corrupt, NotLive
+from bucketlog.places.moves import find_moved
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
 from bucketlog.short_turns import short_turns
@@ -37,7 +36,7 @@ class SideLoop:
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
         self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
-        if needs_thread and isinstance(client.bucket, S3Bucket) and has_real_threads():
+        if needs_thread and client.bucket.is_portable and has_real_threads():
             self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             hold_during_forks(self._loop)
             client.env.start_thread("bucketlog leases", self._run)
@@ -47,7 +46,7 @@ class SideLoop:
         """Only for that loop. It goes where the checkout's has moved to."""
         if (moved := self._client.bucket) is not self._twin_of:
             self._twin_of = moved
-            self._buckets.append(moved.at(moved.url))
+            self._buckets.append(moved.twin())
         return self._buckets[-1]
 
     async def follow_move(self) -> None:

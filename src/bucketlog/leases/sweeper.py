@@ -8,12 +8,13 @@ from functools import partial
 from typing import Any, Final
 
 from bucketlog.bucket.client import Deadline, logger
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.expiry import Liveness, Observations, examine, mark_absent, revoke, survey
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import run_all, stop
@@ -128,7 +129,7 @@ class Reprieve:
             await self._until_reliable(self._election.can_read)
             await self._until_reliable(self._election.can_write)
 
-        await run_all([write(), self._until_reliable(checkout.poll)])
+        await run_all([write(), self._until_reliable(checkout.poller.poll)])
         if after_a_lapse:
             # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
             await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
@@ -183,7 +184,7 @@ class Sweeper:
         try:
             while True:
                 if not self._has_work():
-                    await self._checkout.rest(_IDLE_LOOK_S)
+                    await self._checkout.poller.rest(_IDLE_LOOK_S)
                     continue
                 if self.election.sweep_s and (self._watching is None or self._watching.done()):
                     self._watching = asyncio.create_task(self._watch())
@@ -200,7 +201,7 @@ class Sweeper:
             return True
         try:
             if self._checkout.position.commit != self._work_at[0]:
-                view = self._checkout.view()
+                view = self._checkout.local.view()
                 self._work_at = view.position.commit, grants.has_open_grants(view) or grants.is_recovering(view)
             return self._work_at[1]
         except Error:  # the follower reports it, and repairs what it can

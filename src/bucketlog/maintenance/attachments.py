@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from bucketlog.bucket.client import BucketClient, DamagedObject
-from bucketlog.checkout import read_segment
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.segments import SegmentRef, oldest_attachment
+from bucketlog.stored_log.rounds import read_segment
 from bucketlog.tasks import in_lanes
 
 

@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored
-from bucketlog.checkout import Checkout, Polling, share_of_polls
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Error
 from bucketlog.local.disk import Descriptor, try_lock
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, wrap
+from bucketlog.protocol.polling import Polling, share_of_polls
 from bucketlog.tuning import Tuning
 
 MARKERS = "census/"
@@ -145,7 +146,7 @@ class Census:
         least_s = period_s if -check_s < left_s <= 0 else min(period_s, max(left_s + check_s, period_s / 10))
         lasts_s, token = random.uniform(least_s, period_s), old.token or random.randbytes(6)
         self._remember(_Note(token, now, now + lasts_s, share, checkouts))
-        expires = int(checkout.client.time() + lasts_s + check_s + 1)  # after its renewal
+        expires = int(checkout.clock.time() + lasts_s + check_s + 1)  # after its renewal
         key = f"{MARKERS}{expires:012d}-{round(100 * share)}-{min(checkouts, 0xFFFF):04x}{token.hex()}"
         body = wrap(Kind.CENSUS, checkout.store_id, NO_LINEAGE, b"")
         reply = await checkout.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
@@ -158,14 +159,14 @@ class Census:
         """Once the last count is old the odds double at each check, since the fleet may be far smaller than it says."""
         if not ((header := self._checkout.health.header) and header.pace_ms):  # it was too small to be counted
             return has_marked
-        polling, now = Polling.of(self._checkout.view()), self._checkout.client.time()
+        polling, now = Polling.of(self._checkout.local.view()), self._checkout.clock.time()
         overdue = _CHECKS_A_PERIOD * (abs(now - polling.counted_at) / self._tuning.census_period_s - 1)
         return self._env.random.uniform(0, polling.machines) < _COUNTS_A_CHECK * math.pow(2, min(max(0, overdue), 30))
 
     async def _count(self) -> None:
         checkout = self._checkout
-        keys, now = [entry.key for entry in await checkout.client.listing(MARKERS)], checkout.client.time()
-        old = Polling.of(view := checkout.view())
+        keys, now = [entry.key for entry in await checkout.client.listing(MARKERS)], checkout.clock.time()
+        old = Polling.of(view := checkout.local.view())
         with suppress(Conflict):  # another has just counted
             if is_worth_a_commit(old, new := counted(old, keys, now, self._tuning), self._tuning):
                 await checkout.commit(new.replacing(view, f"{new.machines or 'Few'} machines are awake"))

@@ -21,7 +21,7 @@ class Chore(enum.StrEnum):
 
 def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
-    clock, tuning = checkout.client.clock, checkout.env.tuning
+    clock, tuning = checkout.clock, checkout.env.tuning
     now = clock.time()
     is_crowded = head.header().is_crowded(now, tuning)
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))

@@ -15,16 +15,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.bucket.interface import Listed
-from bucketlog.checkout import (
-    Checkout,
-    Fence,
-    Stretch,
-    extend_trail,
-    naming_writes,
-    read_manifest,
-    spare_unsealed,
-    spares_of_unsealed,
-)
+from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import erasures, setting
 from bucketlog.history.archive import Archive, Wanted
@@ -46,6 +37,10 @@ from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
 from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
+from bucketlog.stored_log.late_uploads import spare_unsealed
+from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.spares import spares_of_unsealed
+from bucketlog.stored_log.trail import Stretch, extend_trail
 from bucketlog.tasks import in_lanes
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
@@ -183,7 +178,7 @@ class _Collector:
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
         with checkout.noting_damage():
-            if not await checkout.env.offload(checkout.purge) and self._is_erasure:
+            if not await checkout.env.offload(checkout.local.purge) and self._is_erasure:
                 raise Unfinished(
                     "The bucket's history is erased, but this checkout's disk lacks the room to rewrite its copy. "
                     "Free as much as the copy takes, and run this again."
@@ -235,7 +230,9 @@ class _Collector:
             if not _reaches_past_history(head.index, head.index.history_round):
                 break
             with suppress(Missing, Corrupt, Conflict):
-                await self._commit(Request(edit=await upload_merged(self._checkout, head, head.index.segments[:1])))
+                await self._commit(
+                    Request(edit=await upload_merged(self._checkout.client, head, head.index.segments[:1]))
+                )
                 return True
         return False
 
@@ -336,5 +333,5 @@ async def _let_go(checkout: Checkout, head: Head, last: Position) -> tuple[Stret
     if trail:
         await extend_trail(checkout.client, checkout.store_id, *trail)
     recent_s = _YOUNGEST_DROPPED_S + head.pace_ms / 1000
-    await asyncio.sleep(min(recent_s, last.time + recent_s - checkout.client.time()))
+    await asyncio.sleep(min(recent_s, last.time + recent_s - checkout.clock.time()))
     return trail

@@ -48,7 +48,7 @@ class Maintainer:
     async def run(self) -> None:
         retry = Retry(self._env)
         while True:
-            await self._checkout.rest(self._tuning.upkeep_check_s)
+            await self._checkout.poller.rest(self._tuning.upkeep_check_s)
             try:
                 if await self._step():
                     retry.reset()
@@ -79,7 +79,7 @@ class Maintainer:
             self._act_at = None
             if is_due and self._waits_for_generation is not None:
                 return await self._keep_up()
-            if not health.header.is_crowded(self._checkout.client.time(), self._tuning):
+            if not health.header.is_crowded(self._checkout.clock.time(), self._tuning):
                 self._head = await self._checkout.head(only_index=True)
                 self._looked_at = self._head.position
         return False
@@ -101,7 +101,7 @@ class Maintainer:
 
     def _holder(self) -> int:
         """The generation of the lease, or of the wait after a recovery; 0 if it is free."""
-        view = self._checkout.view()
+        view = self._checkout.local.view()
         return version_of(view, grants.lease_key(grants.MAINTENANCE)) or version_of(view, grants.RECOVERY)
 
     async def _keep_up(self) -> bool:
@@ -188,7 +188,7 @@ async def keep_up_briefly(checkout: Checkout) -> list[Chore]:
     """For a short-lived writer. Running out of time is noted, or every later command would start the same work."""
     tuning, note = checkout.env.tuning, checkout.folder / "upkeep-cut-short"
     with suppress(OSError, ValueError):
-        if abs(checkout.client.time() - float(note.read_text())) < tuning.parting_rest_s:
+        if abs(checkout.clock.time() - float(note.read_text())) < tuning.parting_rest_s:
             return []
     try:
         async with asyncio.timeout(tuning.parting_upkeep_s):
@@ -196,7 +196,7 @@ async def keep_up_briefly(checkout: Checkout) -> list[Chore]:
     except TimeoutError:
         logger.warning("the store's upkeep is overdue: run `bucketlog snapshot`, or keep `bucketlog follow` running")
         with suppress(OSError):
-            note.write_text(str(checkout.client.time()))
+            note.write_text(str(checkout.clock.time()))
     except Error as error:
         logger.info("overdue upkeep was left for later: %s", error)
     return []

@@ -7,8 +7,8 @@ that downloading all of it wastes little, and the number of segments grows only 
 from collections.abc import Sequence
 from contextlib import suppress
 
-from bucketlog.bucket.client import Missing
-from bucketlog.checkout import Checkout, Fence, read_segment
+from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame, require_chained
@@ -16,6 +16,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index, MergeSegments
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.segments import SegmentRef, encode_outline, encode_segment
+from bucketlog.stored_log.rounds import read_segment
 from bucketlog.tasks import in_lanes
 from bucketlog.tuning import Tuning
 
@@ -48,7 +49,7 @@ def plan_merges(index: Index, tuning: Tuning, is_crowded: bool = False) -> list[
 
 async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence] = ()) -> None:
     """The edits go in together, so that they share a round."""
-    is_crowded = head.header().is_crowded(checkout.client.time(), checkout.env.tuning)
+    is_crowded = head.header().is_crowded(checkout.clock.time(), checkout.env.tuning)
     runs = plan_merges(head.index, checkout.env.tuning, is_crowded)
     edits: list[MergeSegments] = []
 
@@ -65,7 +66,7 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
 
     try:
         for run in runs:
-            edits.append(await upload_merged(checkout, head, run, is_crowded))
+            edits.append(await upload_merged(checkout.client, head, run, is_crowded))
     except Missing:
         await in_lanes(edits, discard)
         raise
@@ -73,14 +74,14 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
 
 
 async def upload_merged(
-    checkout: Checkout, head: Head, run: Sequence[SegmentRef], is_crowded: bool = False
+    client: BucketClient, head: Head, run: Sequence[SegmentRef], is_crowded: bool = False
 ) -> MergeSegments:
     """Without any rounds from before the history."""
-    env, store_id = checkout.env, checkout.store_id
+    env, store_id = client.env, head.position.store_id
     read: dict[str, list[Frame]] = {}
 
     async def download(ref: SegmentRef) -> None:
-        read[ref.key] = await read_segment(checkout.client, store_id, ref)
+        read[ref.key] = await read_segment(client, store_id, ref)
 
     await in_lanes(run, download)
     frames = [frame for ref in run for frame in read[ref.key]]
@@ -92,9 +93,9 @@ async def upload_merged(
         return encode_segment(key, store_id, frames)
 
     merged, data = await env.offload(encode)
-    await checkout.client.create(key, data)
+    await client.create(key, data)
     # An outline decodes every record, which would hold up the combiner of a crowd.
     if not is_crowded and merged.size >= env.tuning.outlined_bytes:
         outline = await env.offload(lambda: encode_outline(merged, store_id, frames))
-        await checkout.client.create(names.outline_of(key), outline)
+        await client.create(names.outline_of(key), outline)
     return MergeSegments(merged)

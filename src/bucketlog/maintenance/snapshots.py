@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from bucketlog.bucket.client import Missing
-from bucketlog.checkout import Checkout, Fence, as_errand, read_manifest
+from bucketlog.checkout import Checkout, Fence, as_errand
 from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
@@ -15,6 +15,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.reports import Snapshot
 from bucketlog.snapshots.uploads import Uploader
+from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress
 
 _TRIES = 4
@@ -68,7 +69,7 @@ async def take_snapshot(
                 now = await checkout.head()
                 lenders = [] if full else now.index.snapshots[-1:]
                 uploaded = await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
-                edit = uploaded.edit(view.position, head.index, checkout.client.time())
+                edit = uploaded.edit(view.position, head.index, checkout.clock.time())
                 await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
                 return report(view.position, view.position.commit, uploaded.manifest)
         except Conflict:  # overtaken by another snapshot, a reset or a collection

@@ -15,12 +15,15 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, Deadline, Retry, garbled
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, Unknown
-from bucketlog.checkout import Checkout, LocalView, new_home, not_home, original_of
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, LeaseHeld, NotLive, Unavailable, Unfinished
 from bucketlog.history import setting
 from bucketlog.leases.expiry import Observations, survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
+from bucketlog.local.view import LocalView
+from bucketlog.places.residence import new_home, not_home
+from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.format_1 import GUARD, turn_request
@@ -149,8 +152,8 @@ class Upgrader:
         checkout, client, retry, lost_races = self._checkout, self._client, Retry(self._env), 0
         deadline = Deadline(self._env, checkout.timeout_s * _RACING_TIMEOUTS)
         while deadline.left_s():
-            is_current = await checkout.poll(whole=True)
-            head, etag, view = checkout.health.head, checkout.health.etag, checkout.view()
+            is_current = await checkout.poller.poll(whole=True)
+            head, etag, view = checkout.health.head, checkout.health.etag, checkout.local.view()
             if not is_current or head is None or head.position != view.position:
                 await retry.pause(longest_s=0.5)
                 continue
@@ -165,7 +168,7 @@ class Upgrader:
                 continue
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=home)
-            body = head.then_noting(id, note, index, client.fine_time(), self._env.tuning).encode()
+            body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
             self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
             if isinstance(reply, Stored):

@@ -13,8 +13,8 @@ from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.replica.rounds import read_attachments, read_rounds
-from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.stored_log.rounds import read_attachments, read_rounds
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
 
 # A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
@@ -137,7 +137,7 @@ class CatchUp:
         return True
 
     async def _is_remembered(self, held: Position, head: Head) -> bool:
-        from bucketlog.replica.trail import is_on_trail
+        from bucketlog.stored_log.trail import is_on_trail
 
         is_prefix = divergence.has_same_records(held, head) or await is_on_trail(self._client, head, held)
         if is_prefix is False:

@@ -20,20 +20,18 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import TypeVar
 
-from bucketlog.bucket.checksums import is_etag_of
-from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
-from bucketlog.bucket.interface import Fetched, Hint, Listed, Stored, Unknown
+from bucketlog.bucket.client import Action, BucketClient, logger
+from bucketlog.bucket.interface import Fetched, Hint, Stored, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap
-from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.places import is_end_mark, stop_notice
-from bucketlog.protocol.segments import encode_segment
-from bucketlog.replica.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
-from bucketlog.replica.late_uploads import get_start, spare_unsealed, take_back_if_erased
 from bucketlog.replica.replica import Replica
+from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
+from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
+from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -64,12 +62,12 @@ class Confirmer:
 
     async def confirm_last(self, head: Head) -> None:
         if head.frames:
-            await self.confirm(head.frames[-1], _lineage_before(head, head.frames[-1]))
+            await self.confirm(head.frames[-1], parent_lineage(head, head.frames[-1]))
 
     async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
         """For a swap that has just succeeded."""
         if (frame := head.frames[-1]).waits_for_spare:
-            await self._confirm(frame, _lineage_before(head, frame), etag, sent, is_own=True)
+            await self._confirm(frame, parent_lineage(head, frame), etag, sent, is_own=True)
 
     async def before_swap(self, head: Head) -> None:
         """Whoever made its last round may have died before securing it."""
@@ -77,7 +75,7 @@ class Confirmer:
             return
         if self.must_wait_for(frame):
             async with AsyncExitStack() as checks:
-                await self._secure(frame, _lineage_before(head, frame), self._replica.known.etag, False, checks)
+                await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
         if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
 
@@ -99,7 +97,7 @@ class Confirmer:
         if frame.is_reset and not is_own:
             await self._settle_recovery(frame)
         client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
-        anchor = asyncio.create_task(get_start(client, names.ANCHOR, _START_BYTES))
+        anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES))
         try:
             if notice := await _answered(self._claim_spare(key, frame, is_own, checks)):
                 await self._stop_store(frame, etag, is_own, notice)
@@ -138,12 +136,12 @@ class Confirmer:
             """False if the spare seems to be another round's."""
             nonlocal is_absent
             if not is_absent:
-                if not isinstance(found := await get_start(client, key, _START_BYTES), Unknown):
+                if not isinstance(found := await client.get_start(key, _START_BYTES), Unknown):
                     return frame.chain in found.body
                 if found.is_timeout:
                     spares.note_outage()
                     return found
-                if not found.may_be_missing and await _is_listed(client, key, store_id, frame):
+                if not found.may_be_missing and await is_spare_listed(client, key, store_id, frame):
                     return True
                 if found.may_be_missing and client.env.now() < makers_until:  # or a whole crowd would store it
                     await asyncio.sleep(_LOOK_GAP_S)
@@ -157,7 +155,7 @@ class Confirmer:
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
 
         is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-        found = b"" if is_ours else await _read_if_not_own(client, key, store_id, frame)
+        found = b"" if is_ours else await read_rival(client, key, store_id, frame)
         if not found or is_end_mark(found):
             return found or None
         return stop_notice(frame.round, f"({frame.chain.hex()}) had a rival")
@@ -181,7 +179,7 @@ class Confirmer:
     async def _is_still_in_log(self, frame: Frame) -> bool:
         if any(later.follows(frame) for later in self._replica.latest):
             return True
-        if isinstance(reply := await get_start(self._client, names.HEAD, HEADER_ROOM), Fetched):
+        if isinstance(reply := await self._client.get_start(names.HEAD, HEADER_ROOM), Fetched):
             with suppress(Corrupt):
                 if HeadBytes(reply.body).header.position.chain == frame.chain:
                     return True
@@ -207,54 +205,3 @@ async def _answered(work: Awaitable[T]) -> T:
 async def _wait_unless_cancelled(task: Awaitable[object], _: object, error: BaseException | None, __: object) -> None:
     if not isinstance(error, asyncio.CancelledError):
         await task
-
-
-async def _is_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
-    """MinIO fails every read of an object that has rotted, but still lists its ETag."""
-    entry = await client.look_up(key)
-    return isinstance(entry, Listed) and is_etag_of(encode_segment(key, store_id, [frame])[1], entry.etag)
-
-
-async def _read_if_not_own(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes:
-    """A spare that has rotted, or has just been collected, must not stop the log."""
-
-    def judge(data: bytes) -> bytes:
-        if is_end_mark(data):
-            return data
-        theirs = decode_frames(unwrap(Kind.SEGMENT, store_id, data))[0]
-        return data if theirs.previous == frame.previous and theirs.chain != frame.chain else b""
-
-    with suppress(DamagedObject, Missing):
-        return await client.read(key, judge)
-    return b""
-
-
-async def rival_of_last(client: BucketClient, head: Head) -> bytes:
-    """The other round or the end mark that has the name of its last round's spare; empty if none. It only reads."""
-    if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
-        return b""
-    key, store_id = _spare_of(head, frame), head.position.store_id
-    return (
-        b"" if await _is_listed(client, key, store_id, frame) else await _read_if_not_own(client, key, store_id, frame)
-    )
-
-
-async def is_emptied(client: BucketClient, head: Head) -> bool:
-    """Whether the store needs more than that `head`, and has lost it, and its anchor too."""
-    needed = head.index.snapshots[-1].key or next((segment.key for segment in head.index.segments), "")
-    return bool(needed) and not (await client.listed(needed) or await client.listed(names.ANCHOR))
-
-
-def spares_of_unsealed(head: Head) -> set[str]:
-    """Those that show up a rival of a round which no segment has yet."""
-    return {_spare_of(head, frame) for frame in head.unsealed()}
-
-
-def _spare_of(head: Head, frame: Frame) -> str:
-    return names.spare(_lineage_before(head, frame), frame.round, frame.previous)
-
-
-def _lineage_before(head: Head, frame: Frame) -> bytes:
-    """A rewind's round has a new lineage, which a rival of it would not."""
-    forks = (lineage.fork for lineage in head.index.lineages if lineage.id == frame.lineage)
-    return next((fork.lineage for fork in forks if fork and fork.round == frame.round - 1), frame.lineage)

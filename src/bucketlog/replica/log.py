@@ -17,10 +17,9 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.confirmation import Confirmer
-from bucketlog.replica.late_uploads import get_start
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
-from bucketlog.replica.rounds import read_attachments, read_rounds
+from bucketlog.stored_log.rounds import read_attachments, read_rounds
 
 _INDEX_GROWTH_BYTES = 512
 
@@ -44,7 +43,7 @@ class Log:
 
     async def sync_lineage(self) -> None:
         """Reach a lineage that was current after this call began. Unless that is news, it does not wait for the log."""
-        reply = await get_start(self._client, names.HEAD, HEADER_ROOM)
+        reply = await self._client.get_start(names.HEAD, HEADER_ROOM)
         with suppress(Error):
             current = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header
             if (known := self.replica.known.header) and known.position.lineage == current.position.lineage:
@@ -144,7 +143,7 @@ class Log:
 
     async def _receipts_of(self, after: int, through: int) -> list[Receipt]:
         """Up to the first round that has none. A killed writer may leave thousands of ids, which share one download."""
-        from bucketlog.replica.trail import read_receipts
+        from bucketlog.stored_log.trail import read_receipts
 
         head = await self.whole_head()
         async with self._reading_trail:

@@ -8,11 +8,10 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, logger
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, logger
 from bucketlog.errors import Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.replica.bulletin import Interest
-from bucketlog.replica.reader import HEAD_TIMEOUT_S
 from bucketlog.replica.replica import Replica
 from bucketlog.replica.schedule import Facts, Next, Schedule
 from bucketlog.tasks import Children, Flag, Signal, retrieve_failure

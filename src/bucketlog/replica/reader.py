@@ -3,14 +3,13 @@
 from functools import partial
 from typing import NamedTuple
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, NotModified, Stored, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.replica.state import Known
 
-HEAD_TIMEOUT_S = 2.0
 _OUT_OF_RANGE = 416
 _LATE_S = 0.8
 

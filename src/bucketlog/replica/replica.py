@@ -8,13 +8,16 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, Stored, Unknown
-from bucketlog.bucket.moves import find_moved
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.local.disk import unusable
 from bucketlog.local.folder import read_membership, write_membership
 from bucketlog.local.owed import Owed
+from bucketlog.places.departures import note_departure
+from bucketlog.places.moves import find_moved
+from bucketlog.places.residence import Residence
+from bucketlog.places.whereabouts import is_own_server
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
@@ -24,14 +27,11 @@ from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
-from bucketlog.replica.departures import note_departure
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
-from bucketlog.replica.residence import Residence
-from bucketlog.replica.rounds import list_rounds
-from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known
-from bucketlog.replica.whereabouts import is_own_server
+from bucketlog.stored_log.rounds import list_rounds
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Signal
 
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
@@ -264,7 +264,7 @@ class Replica:
 
     async def _require_owed(self, found: Finding, owed: Owed) -> None:
         """A bucket that was rolled back may have given the round's number to another."""
-        from bucketlog.replica.trail import trail_has
+        from bucketlog.stored_log.trail import trail_has
 
         head, frames = found.head, [frame for frame in found.frames if frame.round == owed.round]
         if head and divergence.was_left_out(owed.round, head.index.lineages):

@@ -12,24 +12,15 @@ from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
 from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
-from bucketlog.replica.rounds import read_attachments, read_rounds
-from bucketlog.replica.shared_objects import download_once
+from bucketlog.protocol.manifest import PartRef, decode_manifest
+from bucketlog.stored_log.rounds import read_attachments, read_rounds
+from bucketlog.stored_log.shared_objects import download_once
+from bucketlog.stored_log.snapshots import read_manifest, read_part
 from bucketlog.tasks import Progress, run_all, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
 _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
 _CLAIM_SILENCE_S: Final = 4.0
-
-
-async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
-    if not snapshot.key:
-        return Manifest(snapshot.position, [])
-    return await client.read(snapshot.key, partial(decode_manifest, snapshot.position.store_id))
-
-
-async def read_part(client: BucketClient, ref: PartRef) -> bytes:
-    return await client.read(ref.key, ref.verified)
 
 
 async def restore(

@@ -13,8 +13,8 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
+from bucketlog.protocol.polling import machine_pace_s
 from bucketlog.protocol.position import Position
-from bucketlog.replica.budget import machine_pace_s
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 

@@ -8,7 +8,7 @@ import asyncio
 import math
 from collections.abc import Sequence
 
-from bucketlog.bucket.client import BucketClient, Retry
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import CREATE, Stored, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
@@ -16,8 +16,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.exits import PARTING_WAIT_S, hold_exit_for, is_too_late_to_hold_exit
-from bucketlog.replica.late_uploads import take_back_if_erased
-from bucketlog.replica.reader import HEAD_TIMEOUT_S
+from bucketlog.stored_log.late_uploads import take_back_if_erased
 from bucketlog.tasks import Signal, stop
 
 _UPLOAD_TRIES = 1200  # an hour or more

@@ -4,27 +4,29 @@ import threading
 from collections.abc import Sequence
 from itertools import compress
 
-from bucketlog.checkout import Checkout, LocalView, Stretch
+from bucketlog.checkout import Checkout
+from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.protocol.records import END, SYSTEM
+from bucketlog.stored_log.trail import Stretch
 
 
 class Ancestry:
     """The rounds that the local copy is known to have come through."""
 
     def __init__(self, checkout: Checkout) -> None:
-        self._clock = checkout.client.clock
+        self._clock = checkout.clock
         self._stretches: list[Stretch] = []
         self._last: Position | None = None
         self._states: set[tuple[bytes, int, float]] = set()
         self._recoveries: list[tuple[Position, int]] = []  # each one's fork, and its own commit
         self.lineages: dict[bytes, Lineage] = {}  # oldest first
         self.is_contradicted = False  # some of those rounds have been seen with other contents
-        self.add(checkout.position, checkout.recent_frames())
+        self.add(checkout.position, checkout.local.recent_frames())
 
     def add(self, held: Position, frames: Sequence[Frame]) -> None:
         """The copy has come to `held`, and these were its last rounds."""

@@ -9,7 +9,7 @@ from contextlib import suppress
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Missing, logger
-from bucketlog.checkout import Checkout, read_collected_rounds
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.erasures import erased_through
 from bucketlog.protocol import names
@@ -18,6 +18,7 @@ from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.resets.standing import examine
+from bucketlog.stored_log.trail import read_collected_rounds
 
 
 class Dropped(Struct, frozen=True):

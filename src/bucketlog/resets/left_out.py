@@ -110,7 +110,7 @@ class LeftOut:
         try:
             theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
             return await in_thread(
-                self._checkout, partial(descends, self._checkout.view(), theirs, (at or head.position).commit)
+                self._checkout, partial(descends, self._checkout.local.view(), theirs, (at or head.position).commit)
             )
         except (Missing, DamagedObject):
             return None

@@ -2,7 +2,8 @@
 
 from msgspec import json
 
-from bucketlog.checkout import Checkout, recall_whereabouts
+from bucketlog.checkout import Checkout
+from bucketlog.places.whereabouts import recall_whereabouts
 from bucketlog.protocol.places import HOME_KEY, Home
 from bucketlog.protocol.records import Writes
 
@@ -13,6 +14,6 @@ def noting(home: Home) -> Writes:
 
 def remembered_home(checkout: Checkout) -> Home | None:
     """What stands in for the home that a lost `head` named."""
-    known, entry = recall_whereabouts(checkout.folder), checkout.view().get(HOME_KEY)
+    known, entry = recall_whereabouts(checkout.folder), checkout.local.view().get(HOME_KEY)
     home, noted = known and known.home_for(checkout.bucket), entry and json.decode(entry[0], type=Home)
     return home.listing(noted.endpoints) if home and noted and noted.id == home.id else home or None

@@ -3,7 +3,6 @@
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, garbled
 from bucketlog.bucket.interface import Unknown, Version
-from bucketlog.checkout import is_overtaken, read_collected_rounds
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
@@ -11,6 +10,8 @@ from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, backup_head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.standing import Standing, sound_head
+from bucketlog.stored_log.end_marks import is_overtaken
+from bucketlog.stored_log.trail import read_collected_rounds
 
 
 def may_hide_a_lost_head(found: Standing, held: Position) -> bool:

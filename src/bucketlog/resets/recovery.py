@@ -11,31 +11,15 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry, logger
 from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Listed, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_after_moving
-from bucketlog.checkout import (
-    LATE_SPARE_WAIT_S,
-    Checkout,
-    Fence,
-    LocalView,
-    extend_trail,
-    has_remains,
-    has_round_after,
-    is_emptied,
-    is_overtaken,
-    listed_name,
-    mark_end,
-    naming_writes,
-    new_home,
-    not_home,
-    note_departure,
-    note_whereabouts,
-    original_of,
-    overtaken_notice,
-    read_collected_rounds,
-)
+from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.history import setting
 from bucketlog.history.erasures import erased_through
 from bucketlog.leases.grants import recovery_writes
+from bucketlog.local.view import LocalView
+from bucketlog.places.departures import note_departure
+from bucketlog.places.residence import has_remains, new_home, not_home
+from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
@@ -81,6 +65,9 @@ from bucketlog.resets.succession import Place, Predecessors, is_same_state, look
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.snapshots.uploads import Uploaded, Uploader
+from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, has_round_after, is_overtaken, mark_end, overtaken_notice
+from bucketlog.stored_log.spares import is_emptied
+from bucketlog.stored_log.trail import extend_trail, read_collected_rounds
 
 PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
 
@@ -108,17 +95,17 @@ async def recover(
     Unless `discard`, it raises `Diverged` rather than go on without a commit that it has come across.
     """
     try:
-        await checkout.env.offload(partial(checkout.check, thorough=True))
+        await checkout.env.offload(partial(checkout.local.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
     await note_own_alias(checkout, to, force)
     if to:
-        await require_another_server(checkout, to)
+        await require_another_server(checkout.client, to)
 
     async def attempt() -> Recovery:
         async with (
             stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
-            aclosing(checkout.client.at(checkout.bucket.url)) as origin,
+            aclosing(checkout.client.at(checkout.url)) as origin,
         ):
             recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
             found = await (recovery.survey_elsewhere(to, force) if to else recovery.survey_here())
@@ -156,7 +143,7 @@ class _Recovery:
         self._may_discard = discard
         self._held = checkout.position  # from before the next look at a place: other processes may advance the copy
         self._findings: list[str] = []
-        self._was_old_format = not ((status := checkout.status()) and status.origins)
+        self._was_old_format = not ((status := checkout.local.status()) and status.origins)
         self._history_round = status.history_round if status else 0
         self._purge: Purge | None = None
         self._on_erasures = ""  # for the report
@@ -262,7 +249,7 @@ class _Recovery:
             if (found := await examine(client)).body != backup_head(checkout.store_id):
                 raise occupied(client.bucket, "something new")
         found = await self._stop_if_emptied(found)
-        view, salvage, self._waited = checkout.view(), self._salvage, self._waits_for_spares
+        view, salvage, self._waited = checkout.local.view(), self._salvage, self._waits_for_spares
         held = self._held = view.position
         # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
@@ -283,7 +270,7 @@ class _Recovery:
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
         home = await new_home(client, self._endpoints())
-        recent, noted = checkout.recent_frames(), noted_in(view)
+        recent, noted = checkout.local.recent_frames(), noted_in(view)
         waits = self._waited
         if self._is_elsewhere:
             waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
@@ -341,7 +328,7 @@ class _Recovery:
                 for closed in self._to_close:
                     note_departure(checkout.folder, env, closed.url, client.bucket.url)
                 if self._is_elsewhere:
-                    await checkout.relocate(client.bucket.at(client.bucket.url))
+                    await checkout.rebuilder.relocate(client.bucket.at(client.bucket.url))
                 with suppress(Error):  # any later command finishes it
                     note_whereabouts(client, checkout.folder, home)
                     await checkout.sync()
@@ -354,7 +341,7 @@ class _Recovery:
     @property
     def _waits_for_spares(self) -> bool:
         """The store's setting as far as the local copy has come, and so the rule for the round after that."""
-        frames = self._checkout.recent_frames()
+        frames = self._checkout.local.recent_frames()
         return not frames or frames[-1].leaves_wait_on
 
     async def _require_no_late_round(self, client: BucketClient, found: Standing, last: Position) -> bool:
@@ -482,7 +469,7 @@ class _Recovery:
     async def _plan_purge(self, target: Place) -> None:
         """The client must be at that place."""
         client, held, forward = self._client, self._held, target.found.forward
-        erased, collected, began = erased_through(self._checkout.view()), 0, 0
+        erased, collected, began = erased_through(self._checkout.local.view()), 0, 0
         try:
             if self._is_elsewhere and not target.is_live:
                 known = [index.history_round for index in self._salvage.indexes if index.history_round <= held.round]
@@ -492,7 +479,7 @@ class _Recovery:
             copy = target.last_head or (await kept_by_move(client, forward, rounds) if forward else None)
         except Unavailable as error:
             return self._do_without(error)
-        lineages = noted_in(self._checkout.view())
+        lineages = noted_in(self._checkout.local.view())
         dropped = Dropped(erased, collected, held.time - self._history_s(), lineages)
         purge = plan_purge(dropped, rounds, copy, held.round, target.found.round)
         if purge and self._is_elsewhere and not (target.found.store_id or self._predecessors.has_met_target):
@@ -537,7 +524,7 @@ class _Recovery:
         return home.endpoints if home and is_same_server and is_listed else []
 
     def _history_s(self) -> float:
-        return setting.last_known(self._checkout.view(), best_index(self._salvage.indexes, self._held))
+        return setting.last_known(self._checkout.local.view(), best_index(self._salvage.indexes, self._held))
 
     def _trouble_at(self, found: Standing, url: str) -> str:
         if any(url == emptied for emptied, _ in self._emptied):
@@ -595,13 +582,13 @@ class _Recovery:
             if self._waits_for_spares and not is_settled:  # a later spare is reported only on another read of `head`
                 await asyncio.sleep(settled_at - env.now())
                 may_lead_on = True
-        if unread_versions and checkout.recent_frames() and self._waits_for_spares:
+        if unread_versions and checkout.local.recent_frames() and self._waits_for_spares:
             logger.warning("%s. But this store waits for a spare of every write.", unread_versions.problem)
         elif unread_versions:
             self._do_without(unread_versions)
         salvage.require_nothing_unread()
         held = self._held = checkout.position
-        salvage.ancestry.add_forks(noted_in(checkout.view()))
+        salvage.ancestry.add_forks(noted_in(checkout.local.view()))
         for place, head in heads.items():
             witnesses = [each for each in self._predecessors.places if place.copy_of and each is not place]
             if head.position.round + RECOVERY_GAP <= held.round:  # the trail leads back from that recovery's fork
@@ -644,7 +631,7 @@ class _Recovery:
 
     def _require_heads_read(self, places: list[Place]) -> None:
         """`force` speaks for a place that is gone. One that lists its `head` may only be throttled."""
-        status = self._checkout.status()
+        status = self._checkout.local.status()
         for place in places:
             if place.unread and not (self._may_discard or (status and status.etag == place.found.replaces)):
                 raise unread(place.unread) from place.unread
@@ -668,7 +655,7 @@ class _Recovery:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
                 there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, self._do_without))
         if there and self._left_out.commit is None:  # a copy may have the output of jobs that were deleted since
-            find = partial(self._pruned_outputs, self._checkout.view(), sorted(there))
+            find = partial(self._pruned_outputs, self._checkout.local.view(), sorted(there))
             await client.delete(await client.env.offload(find))
 
     async def _require_unhealthy(self, head: Head) -> None:

@@ -14,13 +14,13 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, Fence, LargeWrite, LocalView, Overtaken, naming_writes
+from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_writes
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.fold import fold
 from bucketlog.local.merge import newest_by_key, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
-from bucketlog.local.view import Tables, digest_after
+from bucketlog.local.view import LocalView, Tables, digest_after
 from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.judge import Judge, RecentRounds
@@ -139,7 +139,7 @@ class Replacement:
         return bool(self._carried) and self._folded_round < index.history_round
 
     def fold_carried(self, checkout: Checkout, at: Position, stop: threading.Event) -> None:
-        table_set, expected = checkout.scratch(), self.digest(1)
+        table_set, expected = checkout.local.scratch(), self.digest(1)
         run = write_run(table_set, iter([newest_by_key(self.carried())]))
         self.parts = fold(table_set, Tables(self.parts, [run] if run else []), stop)
         self._carried, self._moved, self.carried_bytes, self._folded_round = {}, 0, 0, at.round
@@ -238,7 +238,7 @@ class Reset(LargeWrite):
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())
         draft.carries_all = records.carries_all(view, commit)
         decide_reset(draft, proposal.id, Note(proposal.author, self._message), uploaded)
-        snapshot = uploaded.edit(at, index, self._checkout.client.time(), commit).snapshot
+        snapshot = uploaded.edit(at, index, self._checkout.clock.time(), commit).snapshot
         return draft, replace(index, snapshots=[*index.snapshots, snapshot])
 
 

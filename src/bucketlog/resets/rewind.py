@@ -5,12 +5,13 @@ from collections.abc import Sequence
 from contextlib import aclosing
 from functools import partial
 
-from bucketlog.checkout import Checkout, Fence, LocalView, read_rounds
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, round_before
 from bucketlog.local.merge import select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
+from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
@@ -18,6 +19,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM, Changes
 from bucketlog.resets.reset import Dependents, Replacement, Reset, until_not_overtaken
 from bucketlog.snapshots.folding import current, in_thread
+from bucketlog.stored_log.rounds import read_rounds
 
 _MOST_UNDONE_CHANGES = 20_000
 
@@ -70,5 +72,5 @@ async def _few_undone(checkout: Checkout, to: int, through_round: int, head: Hea
 
 
 def _system_parts(checkout: Checkout, view: LocalView, stop: threading.Event) -> list[Table]:
-    table_set = checkout.scratch()
+    table_set = checkout.local.scratch()
     return [Table(table_set, ref) for ref in write_parts(table_set, until(stop, view.stream(SYSTEM, END)))]

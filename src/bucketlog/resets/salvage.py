@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing, logger
 from bucketlog.bucket.interface import Bucket
-from bucketlog.checkout import Checkout, Stretch, read_stretches
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
@@ -25,6 +25,7 @@ from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
 from bucketlog.resets.standing import sound_head
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import in_lanes
 
 _DATE_ROUNDING_S = 1.0
@@ -230,10 +231,10 @@ class Salvage:
         try:
             for end, frame in enumerate(frames):
                 if frame.is_reset:
-                    await checkout.apply_salvaged(frames[start:end])
-                    await checkout.restore_salvaged(self._head_at_reset(frame))
+                    await checkout.rebuilder.apply(frames[start:end])
+                    await checkout.rebuilder.restore(self._head_at_reset(frame))
                     start = end + 1
-            await checkout.apply_salvaged(frames[start:])
+            await checkout.rebuilder.apply(frames[start:])
         finally:
             if applied := [frame for frame in frames if frame.round <= checkout.position.round]:
                 self.ancestry.add(applied[-1].position(checkout.store_id), applied)
@@ -268,11 +269,11 @@ class Salvage:
             if not await checkout.is_proven_prefix(held, head):
                 if not await self._may_lead_to(head):
                     return False
-                await checkout.keep_copy()
-            await checkout.restore_salvaged(self._at_its_source(head))
+                await checkout.rebuilder.keep_copy()
+            await checkout.rebuilder.restore(self._at_its_source(head))
         except Diverged:
             return False
-        self.ancestry.add(checkout.position, checkout.recent_frames())
+        self.ancestry.add(checkout.position, checkout.local.recent_frames())
         return True
 
     def _at_its_source(self, head: Head) -> Head:
@@ -290,7 +291,7 @@ class Salvage:
     async def _may_lead_to(self, head: Head) -> bool:
         """Where the log no longer proves it either way."""
         checkout, at = self._checkout, head.position
-        held = (ours := checkout.view()).position
+        held = (ours := checkout.local.view()).position
         if self.ancestry.is_contradicted or self.ancestry.is_later(held, at):
             return False
         is_past_a_recovery = at.round >= held.round + RECOVERY_GAP

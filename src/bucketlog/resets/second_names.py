@@ -3,8 +3,10 @@
 from contextlib import aclosing, suppress
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, is_alias, original_of
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Unavailable
+from bucketlog.places.aliases import is_alias
+from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol.places import show_endpoint
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.standing import is_same_address
@@ -20,12 +22,12 @@ async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: boo
             await checkout.residence.is_home(home)
 
 
-async def require_another_server(checkout: Checkout, to: BucketClient) -> None:
+async def require_another_server(client: BucketClient, to: BucketClient) -> None:
     """Otherwise the recovery would close the very place that it is about to open."""
-    own = checkout.bucket
+    own = client.bucket
     if to.bucket.url != own.url or to.bucket.endpoint == own.endpoint:
         return
-    async with aclosing(checkout.client.at(own.url)) as known:
+    async with aclosing(client.at(own.url)) as known:
         known.patience_s /= 3
         with suppress(Unavailable):
             if await is_alias(to, known):

@@ -10,16 +10,13 @@ from bucketlog.checkout import Checkout
 @asynccontextmanager
 async def stand_in_for(checkout: Checkout) -> AsyncIterator[Checkout]:
     """It has a copy of its own, and must not outlive the block."""
-    scratch = checkout.scratch()  # which is deleted once it is let go, or swept after a crash
+    scratch = checkout.local.scratch()  # which is deleted once it is let go, or swept after a crash
     folder = scratch.path / checkout.folder.name
-    await checkout.env.offload(partial(checkout.clone_copy, folder, is_exact=True))
+    await checkout.env.offload(partial(checkout.local.clone, folder, is_exact=True))
     stand_in = Checkout(folder, checkout.store_id, checkout.client)
-    stand_in.folder, stand_in.keep_copy = checkout.folder, _keep_nothing  # only notes are read from the folder
+    stand_in.folder = checkout.folder  # only notes are read from the folder
+    stand_in.rebuilder.is_dry_run = True
     try:
         yield stand_in
     finally:
         await stand_in.close()
-
-
-async def _keep_nothing() -> None:
-    """The real copy stays as it is."""

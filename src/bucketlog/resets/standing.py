@@ -4,12 +4,12 @@ from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
-from bucketlog.checkout import rival_of_last
 from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, Home, forward_in, handover_in
+from bucketlog.stored_log.spares import rival_of_last
 
 _MISSES_TO_BELIEVE = 4
 

@@ -7,14 +7,17 @@ from pathlib import Path
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout, listed_name, mark_end, original_of, places_before
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Unavailable
+from bucketlog.places.departures import places_before
+from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.protocol.position import Position
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
+from bucketlog.stored_log.end_marks import mark_end
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
 Replacing = Callable[[BucketClient, Standing, Standing], Awaitable[object]]

@@ -7,8 +7,9 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.local.table import Table
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.head import Head
 from bucketlog.tasks import retrieve_failure
 from bucketlog.threads import MayStall
@@ -42,7 +43,7 @@ def _can_seek(stream: Any) -> bool:
 
 async def parts_of(checkout: Checkout, view: LocalView, imported: Sequence[Table] = ()) -> list[Table]:
     """Raises `Corrupt` unless the view's records add up to its position's digest."""
-    return await in_thread(checkout, partial(checkout.folded_parts, view, imported))
+    return await in_thread(checkout, partial(checkout.local.folded_parts, view, imported))
 
 
 async def current(checkout: Checkout) -> tuple[Head, LocalView]:
@@ -50,8 +51,8 @@ async def current(checkout: Checkout) -> tuple[Head, LocalView]:
 
     async def checked() -> tuple[Head, LocalView]:
         head = await checkout.head()
-        await checkout.env.offload(partial(checkout.check, thorough=False))
-        return head, checkout.view()
+        await checkout.env.offload(partial(checkout.local.check, thorough=False))
+        return head, checkout.local.view()
 
     await checkout.require_home()  # before anything is uploaded
     return await checkout.repairing(checked)

@@ -8,13 +8,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
-from bucketlog.checkout import read_manifest
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
 from bucketlog.protocol.position import Position
+from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress, in_lanes, unreported
 
 

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import pairwise
 
 from bucketlog.bucket.client import Missing
-from bucketlog.checkout import Checkout, read_attachments, read_manifest, read_part, read_segment
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.view import digest_of
 from bucketlog.protocol.frames import Frame, attachment_writes
@@ -14,6 +14,8 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.reports import Verification
+from bucketlog.stored_log.rounds import read_attachments, read_segment
+from bucketlog.stored_log.snapshots import read_manifest, read_part
 from bucketlog.tasks import Progress, in_lanes, unreported
 
 _PASSES = 4
@@ -22,7 +24,7 @@ _PROBLEMS_SHOWN = 10
 
 async def verify_checkout(checkout: Checkout) -> Verification:
     """Damage is repaired from the bucket."""
-    check = partial(checkout.env.offload, partial(checkout.check, thorough=True))
+    check = partial(checkout.env.offload, partial(checkout.local.check, thorough=True))
     repaired = checkout.health.is_damaged
     with checkout.noting_damage():
         await check()

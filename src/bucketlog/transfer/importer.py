@@ -130,7 +130,7 @@ class Importer:
         folder = self._checkout.folder
         if len(firsts) < 2:
             sweep_workspaces(folder, self._env)
-            return Workspace(self._checkout.scratch())
+            return Workspace(self._checkout.local.scratch())
         workspace = Workspace.open(folder, name_of(pack(firsts[0])), self._env)
         sweep_workspaces(folder, self._env, older_than_s=0)
         return workspace

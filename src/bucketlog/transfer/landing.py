@@ -7,9 +7,10 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, DiskError
 from bucketlog.local.table import Table
+from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.manifest import PartRef
@@ -88,7 +89,7 @@ class Landing:
         if not (is_recent and self._workspace.holds(built.parts)):
             return None
         # In a table set of the checkout's, where its restore after the commit will find them.
-        parts = self._checkout.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
+        parts = self._checkout.local.scratch().take(Table(self._workspace.table_set, ref) for ref in built.parts)
         return Replacement(parts, built.at)
 
     async def _recall_uploads(self, lineage: bytes) -> None:

@@ -20,6 +20,7 @@ from bucketlog.errors import (
     Unavailable,
 )
 from bucketlog.local.copy import LocalCopy
+from bucketlog.places.aliases import ProbeDenied
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
@@ -28,7 +29,6 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.write_state import in_doubt
-from bucketlog.replica.aliases import ProbeDenied
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
@@ -353,7 +353,7 @@ class Committer:
                 return None
         if not (header := replica.known.header) or header.pace_ms or header.combining.is_shared:
             return None
-        since = self._client.fine_time() - tuning.inline_recent_s
+        since = self._client.clock.fine_time() - tuning.inline_recent_s
         frames = replica.known.head.frames if replica.known.head else replica.latest
         return header.position if any(it.time > since and it.size >= tuning.hefty_bytes for it in frames) else None
 

@@ -204,7 +204,7 @@ class Writer:
             listener.put_off_fetching(self.machine.has_lost and bool(pending.waiting()))
             heard = listener.heard(now, header.combining.extra_ms / 1000)
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
-        time = client.fine_time() if known.header else 0
+        time = client.clock.fine_time() if known.header else 0
         strains = self._strain.starved_s, self._poller.download_s
         return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains)
 
@@ -235,7 +235,7 @@ class Writer:
             self._listener.on_post = self._note_post
         if ear is not Ear.BELL and not self._listener.is_serving and (header := self._replica.known.header):
             self._listener.recent = self._recent(self._listener.recent, header.position)
-            head, stale_at = self._replica.known.head, self._client.fine_time() - _STALE_POST_S
+            head, stale_at = self._replica.known.head, self._client.clock.fine_time() - _STALE_POST_S
             frames = head.frames if head else self._replica.latest
             self._listener.first_round = max((frame.round for frame in frames if frame.time < stale_at), default=0)
         if ear is Ear.SERVE and not is_calm(info.crowd):

@@ -11,9 +11,9 @@ from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.polling import POLLING_KEY, Polling
 from bucketlog.protocol.proposals import Post, Proposal
 from bucketlog.protocol.records import Entry, State
-from bucketlog.replica.budget import POLLING_KEY, Polling
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Flag
 from bucketlog.writer.large import LargeWrite, Preparations, Prepared
@@ -66,7 +66,7 @@ class RoundBuilder:
             prepared = self.preparations.prepared(proposal.id, key) if key and names.named_from(key, floor) else None
             return prepared.writes.keys if prepared else ()
 
-        view, now = self._local.view(), self._client.fine_time()
+        view, now = self._local.view(), self._client.clock.fine_time()
         for proposal in self._right_of_way.passing(proposals[:_MOST_PROPOSALS], view, now, attached_keys):
             if request := proposal.request:
                 if request.attachment and names.named_from(request.attachment, floor):
@@ -101,7 +101,7 @@ class RoundBuilder:
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
-        frame = draft.frame(after, self._client.fine_time(), index.waits_for_spares, follows_spares)
+        frame = draft.frame(after, self._client.clock.fine_time(), index.waits_for_spares, follows_spares)
         self._built = None if agenda.large or not self._ahead else (head.position.chain, frame.chain, judge.written)
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))

@@ -8,11 +8,11 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
+from bucketlog.places.residence import require_format
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
-from bucketlog.replica.residence import require_format
 from bucketlog.tasks import Flag
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder

@@ -9,7 +9,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.segments import SegmentRef
-from bucketlog.replica.late_uploads import copy_unsealed
+from bucketlog.stored_log.late_uploads import copy_unsealed
 from bucketlog.tasks import stop
 
 

@@ -8,6 +8,7 @@ from contextlib import AbstractContextManager, nullcontext
 from copy import copy
 from dataclasses import dataclass
 from hashlib import md5
+from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.interface import (
     CREATE,
+    GENERAL_PURPOSE,
     WHATEVER,
     WITHHELD,
     Deleted,
@@ -29,6 +31,7 @@ from bucketlog.bucket.interface import (
     Unknown,
     Version,
 )
+from bucketlog.bucket.traits import Traits, TraitSource
 from bucketlog_lab.simulation.environment import EPOCH_S
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.request_faults import FALSE_REPORTS, REFUSALS, Fault
@@ -217,16 +220,34 @@ class VirtualBucket:
         return True
 
 
+class _NoTraits(TraitSource):
+    """A virtual PUT has no headers, so there is nothing to read or to note."""
+
+    def note_in(self, folder: Path) -> None:
+        pass
+
+    async def refresh(self, timeout_s: float) -> Traits:
+        return Traits()
+
+
 class BucketClient:
     """Implements `Bucket`. A request that has been sent goes on without its sender."""
+
+    capabilities = GENERAL_PURPOSE
+    is_portable = False
+    keys_and_settings = None
 
     def __init__(self, bucket: VirtualBucket, name: str) -> None:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
         self.server = "envoy" if bucket.is_behind_proxy else "MinIO" if bucket.is_like_minio else "AmazonS3"
         self.traffic = Traffic()
+        self.traits: TraitSource = _NoTraits(self)
         self._bucket = bucket
         self._clock_offset_s: float | None = None
+
+    def has_current_keys(self) -> bool:
+        return True
 
     def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
         return nullcontext()
@@ -236,6 +257,9 @@ class BucketClient:
 
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketClient":
         return self._bucket.place(url, endpoint).client(self.name)
+
+    def twin(self) -> "BucketClient":
+        return self.at(self.url)
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
@@ -341,6 +365,9 @@ class BucketClient:
             return Deleted()
 
         return await self._send("DELETE", doomed[0] if doomed else "", timeout_s, effect, cost=len(doomed))
+
+    async def lifecycle_threat(self, *, timeout_s: float) -> str:
+        return ""
 
     def time(self) -> float | None:
         return None if self._clock_offset_s is None else self._clock_offset_s + true_time()

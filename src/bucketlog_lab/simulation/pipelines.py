@@ -113,7 +113,7 @@ async def steer_jobs(client: Client) -> None:
     id = rng.choice(client.stage.pipeline_jobs[-12:] or ["none"])
 
     def cancel_as_a_rewind_does(view: Any) -> Any:
-        return (entry := ledger.load(view, id)) and manage.cancellation(entry, checkout.client.time())
+        return (entry := ledger.load(view, id)) and manage.cancellation(entry, checkout.clock.time())
 
     async def read_logs() -> None:
         try:

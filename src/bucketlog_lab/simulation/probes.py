@@ -16,7 +16,7 @@ from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.head_read import HeadRead
 from bucketlog.protocol.sealed_names import Seal
-from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer.pending import PendingWrites
 from bucketlog.writer.read_ahead import ReadAhead
 

@@ -137,7 +137,7 @@ async def _working_client(stage: Stage, fleet: Fleet, member: Member) -> Client:
         if client:
             checkout_of(client.db).timeout_s = CALM_TIMEOUT_S  # a repair can outlast the fault phase's short timeouts
         is_suspect = member.machine.name in stage.damaged or stage.was_bucket_lost or not survivors
-        if client and (is_suspect or checkout_of(client.db).status() is None):
+        if client and (is_suspect or checkout_of(client.db).local.status() is None):
             await client.node.run(fleet.attempt(member, client, _read_everything(client)))  # it may be refused
             await asyncio.sleep(0.1)
         if client and not (member.must_join or member.must_set_aside):

@@ -42,6 +42,7 @@ from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
+from bucketlog.places import whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Forejudgement
@@ -52,14 +53,13 @@ from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
 from bucketlog.protocol.write_state import Stage, WriteState
-from bucketlog.replica import whereabouts
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
-from bucketlog.replica.shared_objects import SharedObjects
 from bucketlog.resets import recovery
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.standing import examine
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.doubts import Doubts
@@ -783,7 +783,7 @@ async def a_recovery_takes_only_what_the_new_place_holds(take, recovery, places)
 
 @plant(recovery, "remembered_home", breaks=["two live stores"], needs=MOVING)
 def a_copy_that_lost_its_head_passes_for_the_store(remembered_home, checkout):
-    return replace(remembered_home(checkout), url=checkout.bucket.url, is_backup=False)
+    return replace(remembered_home(checkout), url=checkout.url, is_backup=False)
 
 
 @plant(names, "round_of", breaks=["foreign object deleted"], needs=MOVING)

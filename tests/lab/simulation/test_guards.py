@@ -29,7 +29,7 @@ async def test_a_copy_that_does_not_add_up_to_its_digest_judges_no_write():
         for path in a.machine.path.glob(".bucketlog/shelves/*/list"):  # each checksum holds, yet every table is gone
             path.write_bytes(wrap(Kind.LOCAL_STATE, bytes.fromhex(path.parent.name), NO_LINEAGE, pack(shelf._List([]))))
         a = await world.start("a", follow=False)
-        assert a.db._checkout.view().get(b"count") is None
+        assert a.db._checkout.local.view().get(b"count") is None
         try:
             await a.db.commit(add={"count": 1})
         except Corrupt:

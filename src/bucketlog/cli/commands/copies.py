@@ -37,7 +37,7 @@ async def move(session: Session) -> None:
     async with session.open() as db:
         session.require_consent(
             "Move",
-            f"This copies the store to {url} and closes {checkout_of(db).bucket.url}. Every checkout needs access to "
+            f"This copies the store to {url} and closes {checkout_of(db).url}. Every checkout needs access to "
             "the new place. If that is on another server, they stop until they join it.",
         )
         session.advice = f"Run `{_again(args, 'move', url)}` again: the store may take no writes until it has finished."

@@ -9,7 +9,7 @@ from bucketlog.bucket.diagnosis import Diagnosis, Severity, not_checked
 from bucketlog.bucket.doctor import diagnose
 from bucketlog.bucket.interface import CREATE
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.checkout import NOT_RESTORED, Checkout, describe_copy, original_of
+from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
 from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
@@ -18,6 +18,8 @@ from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import CONFIG_NAME, read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
+from bucketlog.places.residence import describe_copy
+from bucketlog.places.whereabouts import original_of
 from bucketlog.resets.standing import examine
 
 _SHARED_FILE_SYSTEMS = (

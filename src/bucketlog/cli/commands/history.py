@@ -106,7 +106,7 @@ async def revert(session: Session) -> int:
         run = partial(db.revert, args.commit, skip_changed=args.skip_changed, message=args.message)
         try:
             if session.would_ask and ((plan := await run(dry_run=True)).restored or plan.deleted):
-                url = checkout_of(db).bucket.url
+                url = checkout_of(db).url
                 effects = f"Reverting commit {args.commit} of {url} would {_effects(plan)}."
                 session.require_consent("Revert", " ".join([effects, *_jobs_left(plan)]))
             session.advice = f"If some of it was saved, `bucketlog revert {args.commit} --skip-changed` finishes it."

@@ -137,7 +137,7 @@ async def delete(session: Session) -> int:
             session.require_consent(
                 "Delete",
                 f"This deletes the job {id!r} ({job.name}, {job.state}) and its output from "
-                f"{checkout_of(db).bucket.url}, for good. If its id is submitted again, it will run again.",
+                f"{checkout_of(db).url}, for good. If its id is submitted again, it will run again.",
             )
         if not await db.jobs.delete(id, dry_run=args.dry_run):
             return _absent(session, db)

@@ -57,7 +57,7 @@ async def lock(session: Session) -> int:
 async def _explain_the_wait(session: Session, checkout: Checkout) -> None:
     await asyncio.sleep(_NOTICEABLE_WAIT_S)
     with suppress(Error):  # the acquisition meets it too
-        grant = read_grant(checkout.view(), user_lease(session.args.name))
+        grant = read_grant(checkout.local.view(), user_lease(session.args.name))
         if grant and grant.pid != checkout.env.process_id():
             session.console.note(f"Waiting for {session.args.name!r}, which {grant.holder} (pid {grant.pid}) holds.")
 
@@ -75,7 +75,7 @@ async def leases(session: Session) -> int:
             return await _break(session, db, name)
         held = await db.leases(offline=session.is_offline)
         heading = "NAME", "KIND", "STATE", "GENERATION", "HOLDER", "PID", "TTL", "FOR"
-        session.listing(held, "lease", db.position, heading, partial(_row, checkout_of(db).client.time()))
+        session.listing(held, "lease", db.position, heading, partial(_row, checkout_of(db).clock.time()))
     return 0
 
 
@@ -88,7 +88,7 @@ async def _break(session: Session, db: AsyncDatabase, name: str) -> int:
     checkout = checkout_of(db)
     await checkout.settle_doubts()
     if grant := await checkout.read(lambda view: read_grant(view, user_lease(name)), 0):
-        holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.client.time() - grant.granted_at)
+        holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.clock.time() - grant.granted_at)
         session.require_consent("Break it", f"{holder} has held {name!r} for {age}. This stops its work.")
         if broken := await db.break_lease(name, generation=grant.generation, message=session.args.message):
             outcome = f"{holder} can save nothing more, and {name!r} can be taken in {broken.ttl:g} s."

@@ -40,11 +40,11 @@ async def follow(session: Session) -> None:
             (checkout.folder / LAST_READ).touch()
         read_at = _last_read_ns(checkout)
         with _monitored(session, checkout):
-            logs.event("following", url=checkout.bucket.url, commit=start.commit, lineage=start.lineage)
+            logs.event("following", url=checkout.url, commit=start.commit, lineage=start.lineage)
             while not signals:
                 await stopped.wait(_LOOK_S)
                 if read_at != (read_at := _last_read_ns(checkout)):
-                    checkout.wake()
+                    checkout.poller.wake()
                 if isinstance(checkout.health.error, Diverged | NotRestored):  # only a person can mend these
                     raise checkout.health.error
                 checkout.client.require_keys()
@@ -89,7 +89,7 @@ async def work(session: Session) -> int:
     async with session.open(follow=True, max_staleness=5.0) as db:
         checkout = checkout_of(db)
         with _monitored(session, checkout, events):
-            place = {"url": checkout.bucket.url, "workspace": str(checkout.folder.parent)}
+            place = {"url": checkout.url, "workspace": str(checkout.folder.parent)}
             logs.event("working", **place, concurrency=args.concurrency, queues=args.queue)
             report = await db.work(
                 concurrency=args.concurrency,
@@ -127,7 +127,7 @@ async def _log_changes(checkout: Checkout) -> None:
     failing_since: float | None = None
     is_out = False
     while True:
-        await checkout.rest(1)
+        await checkout.poller.rest(1)
         if (health := checkout.health).confirmed_at > confirmed:
             if is_out and failing_since is not None:
                 logs.event("bucket reachable again", outage_s=round(env.now() - failing_since))

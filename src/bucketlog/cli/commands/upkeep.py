@@ -52,7 +52,7 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
     losses = []
     plan = await db.gc(dry_run=True, keep_history=args.keep_history)
     if plan.oldest_commit > index.snapshots[0].commit:
-        losses.append(f"This drops the history of {checkout.bucket.url} before commit {plan.oldest_commit}, for good.")
+        losses.append(f"This drops the history of {checkout.url} before commit {plan.oldest_commit}, for good.")
         losses.append(f"It deletes {text.counted(plan.objects, 'object')} ({text.size(plan.bytes)}).")
     if args.remember:
         losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
@@ -100,7 +100,7 @@ async def rewind(session: Session) -> None:
         if args.dry_run or not args.yes:
             undone = await undone_by_rewind(checkout_of(db), args.to)
             explanation = (
-                f"This puts every record of {checkout_of(db).bucket.url} back as it was at commit {args.to}, for every "
+                f"This puts every record of {checkout_of(db).url} back as it was at commit {args.to}, for every "
                 f"checkout, undoing {text.counted(undone.commits, 'commit')} by "
                 f"{text.counted(undone.authors, 'author')}, with {text.counted(undone.changes, 'change')} to records. "
                 "`bucketlog revert` undoes just one commit."

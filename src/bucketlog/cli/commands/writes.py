@@ -102,7 +102,7 @@ async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> No
         console.done(result, f"No key starts with {prefix!r} at commit {found.commit}, so nothing was deleted.")
     else:
         if session.would_ask:
-            session.require_consent("Delete", f"This deletes {doomed} from {checkout_of(db).bucket.url}, for everyone.")
+            session.require_consent("Delete", f"This deletes {doomed} from {checkout_of(db).url}, for everyone.")
         steps: list[Saved] = []
 
         def report(step: Saved) -> None:

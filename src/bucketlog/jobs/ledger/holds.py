@@ -21,12 +21,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from bucketlog.checkout import LocalView
 from bucketlog.errors import Conflict
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import MOVES, Move, allows
 from bucketlog.jobs.model import MAX_PRIORITY
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, State, prefix_end, show_key

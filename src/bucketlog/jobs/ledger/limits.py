@@ -6,9 +6,10 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit, Limit, leave_to_run, limit_of
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end, version_of
 
@@ -17,7 +18,7 @@ _BATCH_JOBS: Final = 2000
 
 async def enforce(checkout: Checkout, name: str) -> None:
     """Recall the name's waiting jobs that may not start after all: its limit changed, or a dependency was retried."""
-    while await checkout.update(partial(enforcing, name, checkout.client.clock.latest())):
+    while await checkout.update(partial(enforcing, name, checkout.clock.latest())):
         pass
 
 

@@ -13,11 +13,12 @@ from typing import Final, TypeVar, get_args
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
 from bucketlog.jobs.model import Job, JobState
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import Changes, prefix_end
 
 T = TypeVar("T")

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
@@ -21,6 +21,7 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Changes, State, Writes, prefix_end
 
@@ -106,7 +107,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
 
     Jobs are retried before those that wait for them, and cancelled after, so that none is set free on the way.
     """
-    clock, changed, batch = checkout.client.clock, list[str](), list[str]()
+    clock, changed, batch = checkout.clock, list[str](), list[str]()
     require_state(selection.state)
     chosen = await read_whole_ledger(checkout, lambda view: _in_order(view, change, selection, clock.time()), 0)
     left, size = chosen[:: -1 if change is cancel else 1], _BATCH_JOBS

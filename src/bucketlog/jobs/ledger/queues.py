@@ -7,7 +7,6 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import LocalView
 from bucketlog.jobs.ledger import keys, ledger, routes
 from bucketlog.jobs.ledger.holds import awaited_by, limit_of
 from bucketlog.jobs.ledger.keys import Lane
@@ -15,6 +14,7 @@ from bucketlog.jobs.ledger.ledger import Capabilities, JobClaim, JobEntry
 from bucketlog.jobs.ledger.listing import failures
 from bucketlog.jobs.model import DEFAULT_QUEUE, Job, Queue
 from bucketlog.leases.grants import MAX_TTL_S, is_recovering
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Row, prefix_end
 

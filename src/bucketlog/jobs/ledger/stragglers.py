@@ -9,12 +9,13 @@ from collections.abc import Awaitable, Callable
 from typing import Final
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.grants import STRAGGLER_LEASES, lease_key, read_grant
 from bucketlog.leases.holder import HeldLease
+from bucketlog.local.view import LocalView
 from bucketlog.tasks import stop
 
 _LONGEST_PAUSE_S: Final = 2.0

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention, limit_of
@@ -26,6 +26,7 @@ from bucketlog.jobs.model import (
     require_label,
     require_number,
 )
+from bucketlog.local.view import LocalView
 from bucketlog.maintenance.retention import dated_rounds
 from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
@@ -56,7 +57,7 @@ def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
 
 def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, Any]) -> str:
     """Check it, and give its id."""
-    stored, id = _new_job(submission, checkout.client.clock.present()), submission.get("id")
+    stored, id = _new_job(submission, checkout.clock.present()), submission.get("id")
     id = f"{stored.name}-{checkout.env.random.randbytes(8).hex()}" if id is None else require_id(id)
     if not _is_same(jobs.setdefault(id, stored), stored):
         raise InvalidInput(f"Two different jobs have the id {id!r}. Give each its own.")
@@ -127,9 +128,9 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     """Whether it had to change their times."""
     if is_delayed := any(job.due_at for job in jobs.values()):
         await learn_time(checkout)
-    elif jobs and not checkout.client.clock.has_heard:
+    elif jobs and not checkout.clock.has_heard:
         await checkout.sync()
-    clock = checkout.client.clock
+    clock = checkout.clock
     now = round(clock.present_at_latest() if is_delayed and _is_behind_the_log(checkout) else clock.present(), 3)
     if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
         return False
@@ -141,7 +142,7 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
 
 def delayed_by_runner(checkout: Checkout, job: JobRecord, delay_s: float) -> JobRecord:
     """A completion cannot wait to learn the time, as a submission does."""
-    clock = checkout.client.clock
+    clock = checkout.clock
     if not delay_s:
         return job.delayed(clock.present(), 0)
     is_in_doubt = not clock.is_settled or _is_behind_the_log(checkout)
@@ -149,7 +150,7 @@ def delayed_by_runner(checkout: Checkout, job: JobRecord, delay_s: float) -> Job
 
 
 def _is_behind_the_log(checkout: Checkout) -> bool:
-    return checkout.position.time > checkout.client.clock.present() + _CLOCK_LAG_S
+    return checkout.position.time > checkout.clock.present() + _CLOCK_LAG_S
 
 
 def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:
@@ -160,7 +161,7 @@ def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:
 
 async def learn_time(checkout: Checkout) -> None:
     """Return once something bears the bucket's date out: this machine, a second reply and the log, or time."""
-    clock, left_s = checkout.client.clock, checkout.env.patience(SETTLE_S + checkout.timeout_s)
+    clock, left_s = checkout.clock, checkout.env.patience(SETTLE_S + checkout.timeout_s)
     if not clock.has_heard:
         await checkout.sync()
     while (doubt_s := clock.latest_likely() - clock.earliest()) > MARGIN_S:
@@ -198,7 +199,7 @@ def encode_args(args: object) -> msgspec.Raw:
 
 
 async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:
-    return await checkout.read(lambda view: adding(view, jobs, checkout.client.clock.latest()), None)
+    return await checkout.read(lambda view: adding(view, jobs, checkout.clock.latest()), None)
 
 
 def _new_job(submission: Any, now: float) -> JobRecord:

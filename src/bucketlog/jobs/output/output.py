@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
 from bucketlog.bucket.checksums import with_checksum
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.bucket.client import BucketClient
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.history.outputs import END, check_end, read_output
 from bucketlog.jobs.ledger import keys, ledger
@@ -22,6 +23,7 @@ from bucketlog.jobs.ledger.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.jobs.output.result_file import ResultFile, result_files
 from bucketlog.local.disk import disk_errors, entries, replace_file
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.names import OUTPUTS, SHARED_OUTPUT
 from bucketlog.protocol.records import prefix_end
 
@@ -57,8 +59,8 @@ async def upload(checkout: Checkout, key: str, body: bytes) -> None:
             raise Unavailable(error.problem, advice=error.advice) from error
 
 
-async def read_shared(checkout: Checkout, id: str, generation: int) -> Tail:
-    return _decode(await read_output(checkout.client, prefix_of(id, generation) + END))
+async def read_shared(client: BucketClient, id: str, generation: int) -> Tail:
+    return _decode(await read_output(client, prefix_of(id, generation) + END))
 
 
 def read_kept(checkout: Checkout, id: str, generation: int) -> Tail | None:
@@ -116,7 +118,7 @@ async def erase(checkout: Checkout, id: str) -> None:
 
 
 def _delete_local_of_pruned(checkout: Checkout) -> None:
-    view = checkout.view()
+    view = checkout.local.view()
     for path in entries(_folder(checkout)):
         tail = _read_local(path)
         if path.name.isdecimal() and _is_pruned(view, tail.id if tail else None, int(path.name)):
@@ -138,7 +140,7 @@ async def _filled(checkout: Checkout, id: str, attempt: Attempt) -> Attempt:
     tail = read_kept(checkout, id, attempt.generation)
     if tail is None and attempt.is_output_shared:
         try:
-            tail = await read_shared(checkout, id, attempt.generation)
+            tail = await read_shared(checkout.client, id, attempt.generation)
         except (Unavailable, Corrupt) as error:
             return replace(attempt, error=f"{attempt.error} Its output is unknown. {error}".lstrip())
     if tail is None or tail.id != id:

@@ -141,7 +141,7 @@ class OutputReader:
         """How many chunks there are, and what follows them. Only an attempt's end proves that none is missing."""
         checkout, generation = self._checkout, attempt.generation
         if attempt.is_output_shared:
-            tail = await output.read_shared(checkout, id, generation)
+            tail = await output.read_shared(checkout.client, id, generation)
             return tail.chunks, "" if tail.chunks else tail.output
         listing = checkout.client.listing if attempt.outcome == "running" else checkout.client.whole_listing
         listed = {entry.key for entry in await listing(output.prefix_of(id, generation))}

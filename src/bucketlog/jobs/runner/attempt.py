@@ -103,7 +103,7 @@ class LiveAttempt:
         self._is_brief = True
         self._find_next: NextFinder | None = None
         self._definition = job = runner.definitions[entry.stored.name]
-        started_at = round(max(runner.checkout.client.time(), entry.stored.submitted_at), 3)
+        started_at = round(max(runner.checkout.clock.time(), entry.stored.submitted_at), 3)
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
         queue = entry.stored.queue or routes.decode(runner.board.marks.get(routes.route_key(entry.stored.name)))
         priority = job.priority if entry.stored.priority is None else entry.stored.priority
@@ -165,7 +165,7 @@ class LiveAttempt:
         if self._runner.cancellations.was_cancelled(self.id, self._seen_version):
             self._interrupt("cancelled")
         with suppress(Corrupt):
-            record = self._checkout.view().get(keys.job_key(self.id))
+            record = self._checkout.local.view().get(keys.job_key(self.id))
             if record and record[1] > self._seen_version:
                 if ledger.decode(record[0], JobRecord).state == "cancelled":
                     self._interrupt("cancelled")
@@ -348,7 +348,7 @@ class LiveAttempt:
 
     def _may_be_overlapped(self) -> bool:
         with self._checkout.noting_damage():
-            return may_be_overlapped(self._checkout.view(), self.id, self._definition.retries)
+            return may_be_overlapped(self._checkout.local.view(), self.id, self._definition.retries)
         return True
 
     def _tail(self) -> output.Tail:
@@ -432,7 +432,7 @@ class LiveAttempt:
 
         async def completion(job: OwnJob) -> tuple[JobRecord, Request]:
             await self._share_output()
-            now, is_cancelled = self._checkout.client.clock.present(), job.stored.state == "cancelled"
+            now, is_cancelled = self._checkout.clock.present(), job.stored.state == "cancelled"
             attempt = custody.claim.attempt(
                 "cancelled" if is_cancelled else outcome,
                 now,
@@ -446,7 +446,7 @@ class LiveAttempt:
                 result if result and not is_cancelled else (Request(), {}),
             )
             view = await submit.view_for(self._checkout, jobs, None) if jobs else job.view
-            edit = HoldsEdit(view, self._checkout.client.clock.latest())
+            edit = HoldsEdit(view, self._checkout.clock.latest())
             edit.assume(self.id, ledger.transition(job.entry, stored, ""), board.may_have_ties(self.id, view))
             submit.add_to(edit, view, submit.dated_by_runner(self._checkout, jobs))
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
@@ -461,7 +461,7 @@ class LiveAttempt:
         return attempt
 
     def _after(self, stored: JobRecord, attempt: Attempt) -> JobRecord:
-        definition, kept_from = self._definition, self._checkout.client.clock.latest()
+        definition, kept_from = self._definition, self._checkout.clock.latest()
         if attempt.outcome in ("lost", "stopped", "cancelled"):
             is_spared = self._ending.was_signalled and definition.attempts > 1  # one means that it never starts twice
             stored = replace(stored, spared=stored.spared + (is_spared and attempt.outcome == "stopped"))

@@ -9,13 +9,14 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Final
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.runner.delay_watch import Delay
 from bucketlog.jobs.runner.hold_board import HoldBoard
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Entry, prefix_end
 
@@ -118,20 +119,20 @@ class Board:
     def catch_up(self, checkout: Checkout, now: float) -> None:
         """Reach the local copy's position. Records are read only at first, and after a long gap."""
         before, self.position = self.position, None  # if damage is met halfway, the next call starts afresh
-        if before and (status := checkout.status()) and status.position == before:
+        if before and (status := checkout.local.status()) and status.position == before:
             self.position = before
             return
-        frames = checkout.frames_after(before.round) if before else None
+        frames = checkout.local.frames_after(before.round) if before else None
         if before and frames and frames[0].follows(before) and not any(frame.is_reset for frame in frames):
-            attachments = checkout.attachments(frames)
+            attachments = checkout.local.attachments(frames)
             if attachments is not None:
                 for changes in (frame.changes(attachments) for frame in frames):
                     self._apply(zip(changes.keys, changes.values, changes.versions, strict=True), now)
-                self.holds.settle(checkout.view, now)
+                self.holds.settle(checkout.local.view, now)
                 if self.holds.paused == self._paused:
                     self.position = frames[-1].position(before.store_id)
                     return
-        self._load(checkout.view(), now)
+        self._load(checkout.local.view(), now)
 
     def release_due(self, bucket_time: float, now: float) -> None:
         self._levels = {priority: level for priority, level in self._levels.items() if level}

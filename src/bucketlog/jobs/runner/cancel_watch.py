@@ -5,11 +5,12 @@ from contextlib import aclosing, suppress
 from typing import Final
 
 from bucketlog.bucket.interface import Fetched
-from bucketlog.checkout import Checkout, read_attachments, read_rounds
+from bucketlog.checkout import Checkout
 from bucketlog.errors import DiskError, Error
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.names import HEAD
+from bucketlog.stored_log.rounds import read_attachments, read_rounds
 
 _LOOK_S: Final = 2.0
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
@@ -23,6 +23,7 @@ from bucketlog.jobs.output import output
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.runner.scheduler import Scheduler
+from bucketlog.local.view import LocalView
 from bucketlog.maintenance import leftovers
 from bucketlog.maintenance.retention import time_to_age_by
 from bucketlog.protocol.proposals import Expectation, Request
@@ -62,7 +63,7 @@ class Chores:
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
     def upcoming(self, now: float) -> Iterator[JobChore]:
-        board, clock = self._board, self._checkout.client.clock
+        board, clock = self._board, self._checkout.clock
         yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
         if board.orphans:
             yield JobChore(self.requeue_orphans, min(board.orphans.values()))
@@ -79,7 +80,7 @@ class Chores:
         yield JobChore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
 
     async def requeue_orphans(self) -> None:
-        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.client.clock.latest()
+        ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.clock.latest()
         entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
         if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
             fitting = sum(size <= MOST_FURTHER_BYTES for size in accumulate(each.writes.size() for each in requests))
@@ -87,7 +88,7 @@ class Chores:
 
     async def undo_holds(self) -> None:
         """Those that no completion undid: a takeover or a rewind ended the job, or two commits crossed."""
-        holds, clock = self._board.holds, self._checkout.client.clock
+        holds, clock = self._board.holds, self._checkout.clock
 
         def undoing(view: LocalView) -> Request:
             edit, now = HoldsEdit(view, clock.latest()), clock.due_time()
@@ -103,7 +104,7 @@ class Chores:
             await self._checkout.commit(request)
 
     async def redate_delays(self) -> None:
-        watch, clock = self._board.holds.watch, self._checkout.client.clock
+        watch, clock = self._board.holds.watch, self._checkout.clock
 
         def redating(view: LocalView) -> Request:
             edit, now = HoldsEdit(view, clock.latest_likely()), self._checkout.env.now()
@@ -117,8 +118,8 @@ class Chores:
 
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
-        checkout, (now, _) = self._checkout, self._checkout.client.clock.proven_bounds()
-        aged_at = min(now, time_to_age_by(await checkout.head(), checkout.client.clock))
+        checkout, (now, _) = self._checkout, self._checkout.clock.proven_bounds()
+        aged_at = min(now, time_to_age_by(await checkout.head(), checkout.clock))
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         marking = Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger")

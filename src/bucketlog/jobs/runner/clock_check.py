@@ -7,7 +7,7 @@ on S3, since that rounds up. Servers that round down list the time of a write ex
 import asyncio
 from typing import Final
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import CREATE, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.maintenance.retention import dated_rounds
@@ -20,12 +20,12 @@ _POLL_S: Final = 0.08
 
 async def check_clock(checkout: Checkout) -> None:
     """Nothing is tried again: a failure only makes the slot up to a second or two late."""
-    await run_all([_find_tick(checkout), _stamp(checkout)])
+    await run_all([_find_tick(checkout), _stamp(checkout.client)])
 
 
 async def check_date(checkout: Checkout) -> list[str]:
     """Asks the log which is right, if this machine disagrees with the bucket. Gives any warning."""
-    clock = checkout.client.clock
+    clock = checkout.clock
     if clock.is_proven or not (wait_s := clock.note_log(time for time, _ in dated_rounds(await checkout.head()))):
         return []
     return [
@@ -36,18 +36,15 @@ async def check_date(checkout: Checkout) -> list[str]:
 
 async def _find_tick(checkout: Checkout) -> None:
     until = checkout.env.now() + 1 + _POLL_S
-    while checkout.env.now() < until and await checkout.poll():
+    while checkout.env.now() < until and await checkout.poller.poll():
         await asyncio.sleep(_POLL_S)
 
 
-async def _stamp(checkout: Checkout) -> None:
-    client = checkout.client
+async def _stamp(client: BucketClient) -> None:
     if _exact_time(await client.look_up(HEAD)):
         old = await client.look_up(_PROBE)
         replaces = old.etag if isinstance(old, Listed) else CREATE
-        await client.bucket.put(
-            _PROBE, checkout.env.random.randbytes(8), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S
-        )
+        await client.bucket.put(_PROBE, client.env.random.randbytes(8), replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
         if stamp := _exact_time(await client.look_up(_PROBE)):
             client.clock.note_stamp(stamp)
 

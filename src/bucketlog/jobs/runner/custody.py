@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import Checkout, Fence, LocalView
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs.ledger import holds, keys, ledger
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
@@ -30,6 +30,7 @@ from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.leases.holders_above import HoldersFence
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of
 

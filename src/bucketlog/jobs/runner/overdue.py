@@ -4,13 +4,14 @@ import asyncio
 from contextlib import suppress
 from typing import Final
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.jobs.ledger import ledger
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.ledger.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.jobs.runner.block_watch import Call
 from bucketlog.leases.grants import closing, job_lease, read_grant
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 
 _RETRY_S: Final = 0.25
@@ -18,7 +19,7 @@ _RETRY_S: Final = 0.25
 
 async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyncio.Event) -> None:
     """As the runner would for a thread, which it cannot stop either. It returns once the job's code `has_ended`."""
-    id, clock = call.id, checkout.client.clock
+    id, clock = call.id, checkout.clock
 
     def ending(view: LocalView) -> Request | None:
         entry, grant = ledger.load(view, id), read_grant(view, job_lease(id))

@@ -17,12 +17,13 @@ import msgspec
 from msgspec import Struct
 
 from bucketlog.bucket.interface import Fetched
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import Unavailable
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import RunnerInfo
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Entry
 from bucketlog.tasks import in_lanes
@@ -47,7 +48,7 @@ class Answer(Struct, frozen=True, array_like=True):
 async def answer(checkout: Checkout, call: Entry, about: Answer) -> None:
     from importlib.metadata import version
 
-    lag_s = round(max(0.0, checkout.client.fine_time() - ledger.decode(call[0], float)), 2)
+    lag_s = round(max(0.0, checkout.clock.fine_time() - ledger.decode(call[0], float)), 2)
     text = ledger.encode(msgspec.structs.replace(about, version=version("bucketlog"), lag_s=lag_s))
     name, body = urlsafe_b64encode(text).decode(), b""
     if len(name) > _LONGEST_NAME:
@@ -64,7 +65,7 @@ async def call(checkout: Checkout) -> list[RunnerInfo]:
     """It waits a few polls for the runners that the ledger shows. An answer to a later call counts too."""
     client, env = checkout.client, checkout.env
     await checkout.sync()
-    order = ledger.writes_of({keys.ROLL_CALL: ledger.encode(round(client.fine_time(), 3))})
+    order = ledger.writes_of({keys.ROLL_CALL: ledger.encode(round(client.clock.fine_time(), 3))})
     commit = (await checkout.commit(Request(order, message="roll call"))).commit
     give_up_at = env.work_time() + _PATIENCE_POLLS * max(_LEAST_POLL_S, checkout.health.pace_s)
     answers: dict[str, Answer] = {}

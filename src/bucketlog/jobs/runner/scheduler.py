@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import ledger, submit
@@ -18,6 +18,7 @@ from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.schedules import cron, schedules
 from bucketlog.jobs.schedules.cron import Mark
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleTerms, Standing
+from bucketlog.local.view import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
 
@@ -67,7 +68,7 @@ class Scheduler:
         self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
     ) -> None:
         self._checkout = checkout
-        self._clock = checkout.client.clock
+        self._clock = checkout.clock
         self._board = board
         self._reporter = reporter
         self._followed = [_Followed(ScheduleTerms.of(job), ScheduleEntry(name)) for name, job in definitions.items()]

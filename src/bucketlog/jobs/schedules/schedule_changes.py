@@ -5,7 +5,8 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout, LocalView
+from bucketlog.bucket.timekeeping import Timekeeper
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger, submit
@@ -13,6 +14,7 @@ from bucketlog.jobs.schedules import cron, schedules
 from bucketlog.jobs.schedules.marks import SubmittedThrough
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request
 
@@ -58,8 +60,7 @@ class Step(Struct, frozen=True):
 class Planner:
     """Works out changes at one position of the log."""
 
-    def __init__(self, checkout: Checkout, view: LocalView) -> None:
-        clock = checkout.client.clock
+    def __init__(self, clock: Timekeeper, view: LocalView) -> None:
         self._view = view
         self._now, self._latest = clock.present(), clock.proven_bounds()[1]
 
@@ -126,7 +127,7 @@ async def change(
     steps: list[Step] = []
 
     def saving(view: LocalView) -> Request | None:
-        steps[:] = plan(Planner(checkout, view))
+        steps[:] = plan(Planner(checkout.clock, view))
         request = ledger.in_one_commit((step.saving() for step in steps), message)
         return None if dry_run else request
 

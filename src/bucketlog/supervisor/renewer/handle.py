@@ -17,7 +17,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment, uptime_s
 from bucketlog.leases.holder import HeldLease
@@ -58,7 +57,7 @@ def use_renewer(checkout: Checkout, may_start: Callable[[], bool] = lambda: True
 
 def _is_real(checkout: Checkout) -> bool:
     """A simulated bucket or clock exists only in this process."""
-    return isinstance(checkout.bucket, S3Bucket) and type(checkout.env) is Environment
+    return checkout.bucket.is_portable and type(checkout.env) is Environment
 
 
 class Renewer:
@@ -152,7 +151,7 @@ class Renewer:
 
     def _post_place(self, checkout: Checkout) -> None:
         number, bucket = self._checkouts[checkout], checkout.bucket
-        if isinstance(bucket, S3Bucket) and (now := (bucket, bucket.keys, bucket.settings)) != self._posted.get(number):
+        if (now := (bucket, bucket.keys_and_settings)) != self._posted.get(number):
             self._places[number] = Place.of(checkout.store_id, bucket)
             self.file.places.write(self._places)
             self._posted[number] = now

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import Terms
@@ -47,12 +47,12 @@ class Place(Struct, frozen=True):
     pickled: bytes
 
     @classmethod
-    def of(cls, store_id: bytes, bucket: S3Bucket) -> "Place":
+    def of(cls, store_id: bytes, bucket: Bucket) -> "Place":
         _Pickler(file := io.BytesIO()).dump(bucket.twin())
         return cls(store_id, file.getvalue())
 
-    def bucket(self) -> S3Bucket:
-        bucket: S3Bucket = _Unpickler(io.BytesIO(self.pickled)).load()
+    def bucket(self) -> Bucket:
+        bucket: Bucket = _Unpickler(io.BytesIO(self.pickled)).load()
         return bucket
 
 

@@ -12,7 +12,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, PAYLOAD_AT
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.segments import SegmentRef, decode_run, decode_segment
-from bucketlog.replica.shared_objects import SharedObjects
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import in_lanes
 
 Reader = BucketClient | SharedObjects

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Action, BucketClient
-from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog.bucket.interface import Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
@@ -13,16 +13,8 @@ from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.segments import SegmentRef, encode_segment
-from bucketlog.replica.reader import HEAD_TIMEOUT_S
 
 _PROMPT_S = 2.0  # an erasure leaves a round twice this long
-
-
-async def get_start(client: BucketClient, key: str, length: int) -> Fetched | Unknown:
-    reply = await client.with_short_timeout(
-        HEAD_TIMEOUT_S, lambda timeout_s: client.bucket.get(key, length=length, timeout_s=timeout_s)
-    )
-    return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
 
 async def spare_unsealed(client: BucketClient, head: Head) -> None:
@@ -42,7 +34,7 @@ async def take_back_if_erased(client: BucketClient, key: str, frames: Sequence[F
     """For an object that was just stored, and that no index names. True if it may be gone."""
 
     async def read_history_round() -> int | Unknown:
-        reply = await get_start(client, names.HEAD, HEADER_ROOM)
+        reply = await client.get_start(names.HEAD, HEADER_ROOM)
         try:
             return reply if isinstance(reply, Unknown) else HeadBytes(reply.body).header.history_round
         except (Corrupt, Closed):

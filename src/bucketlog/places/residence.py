@@ -8,13 +8,13 @@ from pathlib import Path
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import CREATE, Bucket, Listed
 from bucketlog.errors import NeedsUpgrade, NotLive, Unavailable
+from bucketlog.places.aliases import is_alias
+from bucketlog.places.whereabouts import is_at, note_whereabouts, recall_whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import Home, show_endpoint
-from bucketlog.replica.aliases import is_alias
-from bucketlog.replica.whereabouts import is_at, note_whereabouts, recall_whereabouts
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -32,7 +32,7 @@ async def new_home(client: BucketClient, endpoints: Sequence[str] = ()) -> Home:
     """The client's place, ready to be named in `head`, with these names for its server or else the client's own."""
     if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
         await client.swap(names.ANCHOR, b"bucketlog: every store has this object\n", CREATE)
-    id = -client.fine_time()  # older releases take a place whose anchor has this date for the home
+    id = -client.clock.fine_time()  # older releases take a place whose anchor has this date for the home
     return Home(client.bucket.url, "", id).listing(endpoints or [client.bucket.endpoint])
 
 

@@ -7,15 +7,13 @@ between them: a recovery's round counts only once the mark has that name, or the
 import asyncio
 from typing import Final
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import Position
-from bucketlog.replica.late_uploads import get_start
-from bucketlog.replica.reader import HEAD_TIMEOUT_S
 
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
@@ -51,7 +49,7 @@ async def settle_recovery(client: BucketClient, head: Head) -> bool:
         return True
     at = head.position
     key, mark = names.spare_after(fork), recovery_mark(at.round - 1)
-    if head.needs_end_mark and not isinstance(await get_start(client, names.opened(at.lineage), 1), Fetched):
+    if head.needs_end_mark and not isinstance(await client.get_start(names.opened(at.lineage), 1), Fetched):
         return await client.swap(key, mark, CREATE) is None or not await is_overtaken(client, head)
     # One try, since the recovery may have done without that very object.
     await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))

@@ -1,0 +1,75 @@
+"""The parts of a checkout that the layers above may use, beside its reads and commits."""
+
+import threading
+from collections.abc import Iterable, Sequence
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Protocol
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Bucket
+from bucketlog.local.copy import LocalCopy
+from bucketlog.local.state import CopyStatus
+from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
+from bucketlog.local.view import LocalView
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head
+from bucketlog.replica.bulletin import Interest
+from bucketlog.replica.replica import Replica
+from bucketlog.replica.restore import restore
+
+
+class LocalData(Protocol):
+    """A `LocalCopy`, without the methods that could move it along the log. Nothing here is known to be current."""
+
+    def status(self) -> CopyStatus | None: ...
+    def view(self) -> LocalView: ...
+    def frames_after(self, round: int) -> list[Frame] | None: ...
+    def recent_frames(self) -> list[Frame]: ...
+    def attachments(self, frames: Iterable[Frame]) -> dict[str, bytes] | None: ...
+    def scratch(self) -> TableSet: ...
+
+    # These are slow.
+    def folded_parts(
+        self, view: LocalView, imported: Sequence[Table] = (), stop: threading.Event | None = None
+    ) -> list[Table]: ...
+    def check(self, thorough: bool, *, recount: bool = True) -> None: ...
+    def compact(self) -> None: ...
+    def purge(self) -> bool: ...
+    def clone(self, folder: Path, *, is_exact: bool) -> object: ...
+    def disk_bytes(self) -> int: ...
+
+
+class PollControl(Protocol):
+    """A `Poller`, without the methods that start and end it."""
+
+    async def poll(self, *, whole: bool = False) -> bool: ...
+    def want_fresh(self, max_age_s: float) -> None: ...
+    def watching(self, interest: Interest = Interest.ALL) -> AbstractContextManager[None]: ...
+    def note_read(self) -> bool: ...
+    def wake(self) -> None: ...
+    async def rest(self, seconds: float) -> None: ...
+
+
+class Rebuilder:
+    """Changes the local copy with no `head` to follow, as only a recovery may. Nothing that it applies is confirmed."""
+
+    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica) -> None:
+        self._client, self._local, self._replica = client, local, replica
+        self.is_dry_run = False  # then the copy is a clone, and the real one stays as it is
+
+    async def apply(self, frames: list[Frame]) -> None:
+        await self._replica.catch_up.apply(frames, self._replica.store_id, confirmation=None)
+
+    async def restore(self, head: Head) -> None:
+        await restore(self._client, self._local, head, confirmation=None)
+
+    async def keep_copy(self) -> None:
+        """Before it replaces records that it cannot compare with the log."""
+        if not self.is_dry_run:
+            await self._replica.catch_up.keep_copy()
+
+    async def relocate(self, bucket: Bucket) -> None:
+        """Read and write at another place from now on, as will the checkout's later processes."""
+        await self._replica.relocate(bucket)

@@ -1,0 +1,64 @@
+"""What the spares in the bucket say of the rounds in a `head`. Nothing here writes."""
+
+from contextlib import suppress
+
+from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
+from bucketlog.bucket.interface import Listed
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.places import is_end_mark
+from bucketlog.protocol.segments import encode_segment
+
+
+async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
+    """MinIO fails every read of an object that has rotted, but still lists its ETag."""
+    entry = await client.look_up(key)
+    return isinstance(entry, Listed) and is_etag_of(encode_segment(key, store_id, [frame])[1], entry.etag)
+
+
+async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes:
+    """A spare that has rotted, or has just been collected, must not stop the log."""
+
+    def judge(data: bytes) -> bytes:
+        if is_end_mark(data):
+            return data
+        theirs = decode_frames(unwrap(Kind.SEGMENT, store_id, data))[0]
+        return data if theirs.previous == frame.previous and theirs.chain != frame.chain else b""
+
+    with suppress(DamagedObject, Missing):
+        return await client.read(key, judge)
+    return b""
+
+
+async def rival_of_last(client: BucketClient, head: Head) -> bytes:
+    """The other round or the end mark that has the name of its last round's spare; empty if none. It only reads."""
+    if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
+        return b""
+    key, store_id = _spare_of(head, frame), head.position.store_id
+    return (
+        b"" if await is_spare_listed(client, key, store_id, frame) else await read_rival(client, key, store_id, frame)
+    )
+
+
+async def is_emptied(client: BucketClient, head: Head) -> bool:
+    """Whether the store needs more than that `head`, and has lost it, and its anchor too."""
+    needed = head.index.snapshots[-1].key or next((segment.key for segment in head.index.segments), "")
+    return bool(needed) and not (await client.listed(needed) or await client.listed(names.ANCHOR))
+
+
+def spares_of_unsealed(head: Head) -> set[str]:
+    """Those that show up a rival of a round which no segment has yet."""
+    return {_spare_of(head, frame) for frame in head.unsealed()}
+
+
+def _spare_of(head: Head, frame: Frame) -> str:
+    return names.spare(parent_lineage(head, frame), frame.round, frame.previous)
+
+
+def parent_lineage(head: Head, frame: Frame) -> bytes:
+    """A rewind's round has a new lineage, which a rival of it would not."""
+    forks = (lineage.fork for lineage in head.index.lineages if lineage.id == frame.lineage)
+    return next((fork.lineage for fork in forks if fork and fork.round == frame.round - 1), frame.lineage)
