@@ -4,13 +4,13 @@ from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.tasks import Children, Flag
 from bucketlog.writer.listener import Listener
-from bucketlog.writer.vocabulary import Ear
+from bucketlog.writer.vocabulary import InboxMode
 
 
-def start_listening(checkout, at, ear=Ear.SERVE):
+def start_listening(checkout, at, inbox_mode=InboxMode.SERVE):
     listener = Listener(checkout.client, at.store_id, (), Children(), Flag())
     listener.recent = RecentRounds(at)
-    listener.listen(ear, CombinerInfo())
+    listener.listen(inbox_mode, CombinerInfo())
     return listener
 
 

@@ -1,6 +1,6 @@
 """What a job knows of its runner's touch with the bucket, so that no outage or pause makes one of its calls give up.
 
-The runner winds it every second. Code in the runner's process finds it in its context, and a command in a file. Read it
+The runner sets it every second. Code in the runner's process finds it in its context, and a command in a file. Read it
 through `Environment.work_time` and `Environment.patience`.
 """
 
@@ -19,7 +19,7 @@ _FORMAT: Final = struct.Struct("<5d")
 _REREAD_S: Final = 0.1
 
 
-class Winding(NamedTuple):
+class JobClockState(NamedTuple):
     """Its times are uptimes. With the defaults it is an ordinary clock."""
 
     left_out_s: float = 0.0  # how long the clock has stood so far
@@ -35,18 +35,20 @@ class Winding(NamedTuple):
         """For how long the bucket has surely worked. It starts again after each outage."""
         return min(now, self.sound_until) - max(since, self.sound_since) - self.unseen_s
 
-    def wound(self, now: float, runs_until: float, sound_until: float, unseen_s: float) -> "Winding":
+    def updated(self, now: float, runs_until: float, sound_until: float, unseen_s: float) -> "JobClockState":
         if runs_until <= now:
             return self
         sound_since = now if now > self.runs_until else self.sound_since
-        return Winding(now - self.time_at(now), max(runs_until, self.runs_until), sound_since, sound_until, unseen_s)
+        return JobClockState(
+            now - self.time_at(now), max(runs_until, self.runs_until), sound_since, sound_until, unseen_s
+        )
 
     def encode(self) -> bytes:
         """Twice over, since it is written in place and a reader may meet that half way."""
         return 2 * _FORMAT.pack(*self)
 
 
-JobClock = Callable[[float], Winding]  # as it is at that uptime
+JobClock = Callable[[float], JobClockState]  # as it is at that uptime
 
 
 def slowest(clocks: Iterable[JobClock | None]) -> JobClock | None:
@@ -54,9 +56,9 @@ def slowest(clocks: Iterable[JobClock | None]) -> JobClock | None:
     if not (known := [clock for clock in clocks if clock]):
         return None
 
-    def joined(now: float) -> Winding:
+    def joined(now: float) -> JobClockState:
         left_out_s, runs_until, since, until, unseen_s = zip(*(clock(now) for clock in known), strict=True)
-        return Winding(left_out_s[0], runs_until[0], max(since), min(until), max(unseen_s))
+        return JobClockState(left_out_s[0], runs_until[0], max(since), min(until), max(unseen_s))
 
     return joined
 
@@ -66,27 +68,27 @@ class _FileClock:
 
     def __init__(self, path: str) -> None:
         self._path = path
-        self._winding = Winding()
+        self._state = JobClockState()
         self._read_at = -math.inf
 
-    def __call__(self, now: float) -> Winding:
-        if now >= min(self._winding.runs_until, self._read_at + _REREAD_S):
-            self._winding, self._read_at = self._read() or Winding(self._winding.left_out_s), now
-        return self._winding
+    def __call__(self, now: float) -> JobClockState:
+        if now >= min(self._state.runs_until, self._read_at + _REREAD_S):
+            self._state, self._read_at = self._read() or JobClockState(self._state.left_out_s), now
+        return self._state
 
-    def _read(self) -> Winding | None:
+    def _read(self) -> JobClockState | None:
         with suppress(OSError, struct.error), open(self._path, "rb", buffering=0) as file:
             with suppress(BlockingIOError):
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 return None
             data = os.pread(file.fileno(), 2 * _FORMAT.size, 0)
-            return winding if (winding := Winding(*_FORMAT.unpack_from(data))).encode() == data else self._winding
+            return state if (state := JobClockState(*_FORMAT.unpack_from(data))).encode() == data else self._state
         return None
 
 
 _inherited = _FileClock(_path) if (_path := os.environ.get(CLOCK_VARIABLE)) else None
 _in_context: ContextVar[JobClock | None] = ContextVar("bucketlog_job_clock", default=None)
-os.register_at_fork(after_in_child=lambda: _in_context.set(None))  # nothing winds it there
+os.register_at_fork(after_in_child=lambda: _in_context.set(None))  # nothing updates it there
 
 
 def current_clock() -> JobClock | None:

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from bucketlog.checkout.turns import Turn
+from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -33,7 +33,7 @@ async def test_one_that_is_beaten_in_its_turn_tries_again():
 async def test_rewinds_that_overtake_its_queueing_only_make_it_run_again(overtaken):
     with World() as world:
         node, other = await world.start("a"), await world.start("b")
-        runs, holds, send = [], [], Turn.send
+        runs, holds, send = [], [], PlaceInQueue.send
 
         async def count(tx):
             runs.append(tx.get("n"))
@@ -52,6 +52,6 @@ async def test_rewinds_that_overtake_its_queueing_only_make_it_run_again(overtak
                 world.bucket.heal()
             return await sending
 
-        with patch.object(Turn, "send", send_across_a_rewind):
+        with patch.object(PlaceInQueue, "send", send_across_a_rewind):
             saved = await node.run(node.db.transact(count))
         assert holds and (await node.db.get("n")).version == saved.commit

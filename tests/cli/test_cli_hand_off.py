@@ -49,10 +49,10 @@ bucketlog.cli.main()
 STEPS = {
     "before it reads the call": ("handoff.host.is_equal", "after"),
     "before it has an id": ("cli.guests.parse", "after"),
-    "before it tells the id": ("handoff.host.Guest.tell_write_id", "before"),
-    "before it sends": ("handoff.host.Guest.tell_write_id", "after"),
-    "before it answers": ("handoff.host.Guest.print", "before"),
-    "before it gives the exit code": ("handoff.host.Guest.exit", "before"),
+    "before it tells the id": ("handoff.host.Caller.tell_write_id", "before"),
+    "before it sends": ("handoff.host.Caller.tell_write_id", "after"),
+    "before it answers": ("handoff.host.Caller.print", "before"),
+    "before it gives the exit code": ("handoff.host.Caller.exit", "before"),
 }
 
 

@@ -146,7 +146,7 @@ async def test_a_write_is_not_sent_while_its_refusal_waits_for_a_spare(world):
 
 
 def id_under_way(node):
-    [write] = node.db._checkout._doubts.under_way.writes
+    [write] = node.db._checkout._unsettled.under_way.writes
     return write.id.hex()
 
 

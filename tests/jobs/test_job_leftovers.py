@@ -6,7 +6,7 @@ import pytest
 from job_world import Starts, apply_and_start, start_runner, until
 
 from bucketlog.api.database import checkout_of
-from bucketlog.checkout.turns import TICKETS, Turn
+from bucketlog.checkout.contention import TICKETS, PlaceInQueue
 from bucketlog.jobs.ledger import keys
 from bucketlog.leases.line import WAITERS
 from bucketlog.maintenance import leftovers
@@ -30,7 +30,7 @@ async def hold(node):
 async def test_a_cancelled_transaction_leaves_its_queue():
     with World() as world:
         ahead, node = await world.start("ahead"), await world.start("node")
-        turn = Turn(checkout_of(ahead.db), b"k")
+        turn = PlaceInQueue(checkout_of(ahead.db), b"k")
         await ahead.run(turn.take())
 
         async def give_up():
@@ -56,7 +56,7 @@ async def test_runners_remove_the_places_of_the_dead_and_the_living_keep_one(mon
         for node in holder, waiter, dead:
             node.spawn(hold(node))
             await asyncio.sleep(3)
-        await dead.run(Turn(checkout_of(dead.db), b"k").take())
+        await dead.run(PlaceInQueue(checkout_of(dead.db), b"k").take())
         dead.crash()
         assert [len(await under(live, it)) for it in (keys.IDLE, WAITERS, TICKETS)] == [2, 2, 1]
         await asyncio.sleep(330)
@@ -70,7 +70,7 @@ async def test_gc_removes_a_ticket_that_has_stood_for_a_day(monkeypatch):
     monkeypatch.setattr(leftovers, "_KEPT_S", 100)
     with World() as world:
         node = await world.start("node", follow=False)
-        await node.run(Turn(checkout_of(node.db), b"k").take())
+        await node.run(PlaceInQueue(checkout_of(node.db), b"k").take())
         for wait_s, left in (0, 1), (90, 1), (15, 0):
             await asyncio.sleep(wait_s)
             await node.run(node.db.gc())

@@ -214,9 +214,9 @@ async def test_marks_of_format_1_are_read_and_then_stored_as_structs(world, star
 async def test_a_runner_that_lacks_the_zone_leaves_the_schedule_to_others(world, starts, caplog):
     runner = await start_runner(world, "a", starts.definition())
     checkout = runner.db._checkout
-    standing = schedules.started(ScheduleTerms("* * * * *", "UTC", "latest", Raw(b"null")), EPOCH_S)
-    record = replace(standing.record, terms=replace(standing.record.terms, timezone="America/Newer"))
-    await checkout.commit(ScheduleEntry("job", None, None, 0).saving(replace(standing, record=record)))
+    progress = schedules.started(ScheduleTerms("* * * * *", "UTC", "latest", Raw(b"null")), EPOCH_S)
+    record = replace(progress.record, terms=replace(progress.record.terms, timezone="America/Newer"))
+    await checkout.commit(ScheduleEntry("job", None, None, 0).saving(replace(progress, record=record)))
     await asyncio.sleep(70)
     await runner.db.jobs.submit("job", "by hand")
     assert (await runner.db.jobs.wait("by hand")).state == "done"

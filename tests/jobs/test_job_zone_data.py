@@ -10,7 +10,7 @@ from msgspec import Raw
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger
 from bucketlog.jobs.schedules import cron, marks
-from bucketlog.jobs.schedules.schedules import ScheduleRecord, ScheduleTerms, Standing
+from bucketlog.jobs.schedules.schedules import ScheduleProgress, ScheduleRecord, ScheduleTerms
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.
 RELEASES = [
@@ -53,7 +53,7 @@ def test_other_zone_data_neither_repeats_a_slot_on_resuming_nor_takes_it_for_a_w
     last = cron.before("0 2 * * *", "America/Los_Angeles", mark)
     assert cron.first_after("0 2 * * *", "America/Los_Angeles", nine + 600, last).slot == nine + 25 * 3600
     terms = ScheduleTerms("0 2 * * *", "America/Los_Angeles", "latest", Raw(b"null"))
-    assert Standing(ScheduleRecord(terms), mark).moved_after() <= nine
+    assert ScheduleProgress(ScheduleRecord(terms), mark).moved_after() <= nine
 
 
 @pytest.mark.parametrize(("given", "name"), [("utc", "UTC"), ("europe/PARIS", "Europe/Paris")])

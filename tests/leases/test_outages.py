@@ -9,7 +9,7 @@ from lease_stage import TTL, checkout_of, open_names, sweep
 from waiting import until_async
 
 from bucketlog.errors import Error, LeaseLost
-from bucketlog.job_clock import Winding, on_clock
+from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.leases.acquire import acquire, claim
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -182,7 +182,7 @@ async def test_a_lock_gets_no_reprieve():
 @virtual
 async def test_a_lock_that_a_job_took_is_spared_for_a_while_by_watchers_and_waiters(comes_back):
     async def take_in_job(replaces=None):
-        with on_clock(lambda _: Winding()):
+        with on_clock(lambda _: JobClockState()):
             return await claim(checkout_of(a), "lock/x", TTL, revoked=replaces)
 
     with World() as world:

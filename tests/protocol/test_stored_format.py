@@ -15,7 +15,7 @@ from typing import get_args
 import msgspec
 import pytest
 
-from bucketlog.checkout import turns
+from bucketlog.checkout import contention
 from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import model
 from bucketlog.jobs.ledger import keys, ledger
@@ -199,7 +199,7 @@ def exact_bytes():
             keys.CAPABILITIES,
             keys.MARK,
             keys.PRUNED,
-            turns.TICKETS,
+            contention.TICKETS,
         ),
     }
 

@@ -9,7 +9,7 @@ from bucketlog.protocol.head import CombinerInfo
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
 from bucketlog.writer.machine import State
-from bucketlog.writer.vocabulary import Ending
+from bucketlog.writer.vocabulary import RequestResult
 
 story = transcribed("writer")
 
@@ -220,7 +220,7 @@ def test_a_log_that_stands_still():
 def test_a_throttled_post():
     """It waits for longer than after another failure, since whoever throttled it needs a swap to get through."""
     s = WriterStory(CombinerInfo(b"ann", 25, 2, 3000), quiet_s=0)
-    s.post_endings = [Ending.JOSTLED]
+    s.post_endings = [RequestResult.JOSTLED]
     s.write()
     s.run(0.5)
     first, second = s.times("posts")
@@ -285,7 +285,7 @@ def test_closing_beside_busy_writers():
 def test_swaps_that_fail():
     """The first is tried again at once, and later ones after ever longer pauses. Each follows a fresh read."""
     s = WriterStory()
-    s.endings = [Ending.FAILED] * 9
+    s.endings = [RequestResult.FAILED] * 9
     s.save()
     gaps = [later - earlier for earlier, later in pairwise(s.times("swaps"))]
     assert gaps[0] < GET_S + PUT_S + 0.005 and 1 < gaps[-1] < 2.2

@@ -11,16 +11,29 @@ from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.timing import LINGER_S
-from bucketlog.writer.vocabulary import Ask, Ear, Ending, Errand, Facts, Heard, Look, Peek, Read, Send, Swap, Wait
+from bucketlog.writer.vocabulary import (
+    Ask,
+    Errand,
+    Facts,
+    Heard,
+    InboxMode,
+    Look,
+    Peek,
+    Read,
+    RequestResult,
+    Send,
+    Swap,
+    Wait,
+)
 
 GET_S, PUT_S = 0.025, 0.06
 NOBODY = CombinerInfo()
 
 _EARS = {
-    Ear.BELL: "reads the bell",
-    Ear.GLANCE: "glances at the inbox",
-    Ear.SERVE: "listens for posts",
-    Ear.DEAF: "stops listening",
+    InboxMode.BELL: "reads the bell",
+    InboxMode.GLANCE: "glances at the inbox",
+    InboxMode.SERVE: "listens for posts",
+    InboxMode.DEAF: "stops listening",
 }
 
 
@@ -47,7 +60,7 @@ class WriterStory(Story):
         self.post_endings = []
         self.download_s = 0.0  # added to each poll, of which there is then one at a time
         self._polling_until = 0.0
-        self._link_s, self._ear = link_s, Ear.DEAF
+        self._link_s, self._inbox_mode = link_s, InboxMode.DEAF
         self.tell(f"head names {self._describe(info)}")
 
     @property
@@ -105,12 +118,12 @@ class WriterStory(Story):
         facts = Facts(self.known, list(self.writes), self.heard, self.now, delay_s, delay_s, download_s=self.download_s)
         for action in self.machine.step(facts, self.now):
             match action:
-                case Ear() if action is Ear.BELL:
+                case InboxMode() if action is InboxMode.BELL:
                     self._does(_EARS[action])
-                case Ear() if action is not self._ear:
-                    self._ear = action
+                case InboxMode() if action is not self._inbox_mode:
+                    self._inbox_mode = action
                     self._does(_EARS[action])
-                    if action is Ear.GLANCE:
+                    if action is InboxMode.GLANCE:
                         self._note_unread(True)
                         self.later(PUT_S + self._link_s, lambda: self._note_unread(False))
                 case Peek():
@@ -124,7 +137,7 @@ class WriterStory(Story):
                     for write in writes:
                         write.is_answered |= bool(ahead)
                     self.later(self._link_s / 2, lambda writes=writes: self.on_post(writes))
-                    ended = writes, self.post_endings.pop(0) if self.post_endings else Ending.DONE
+                    ended = writes, self.post_endings.pop(0) if self.post_endings else RequestResult.DONE
                     self.later(PUT_S + self._link_s, lambda ended=ended: self.machine.send_ended(*ended, self.now))
                 case Look():
                     self._does("looks")
@@ -171,13 +184,13 @@ class WriterStory(Story):
         sent_at, half_s, writes, others = self.now, (PUT_S + self._link_s) / 2, list(self.writes), self.heard.others
         self._does(f"swaps {len(writes)} own and {others} posted, naming {self._describe(swap.info)}")
         self.pass_time(half_s)
-        ending = Ending.DONE if self.head.position.round == self.known.round else Ending.LOST
+        ending = RequestResult.DONE if self.head.position.round == self.known.round else RequestResult.LOST
         ending = self.endings.pop(0) if self.endings else ending
-        if ending is Ending.DONE:
+        if ending is RequestResult.DONE:
             self._next_round(swap.info, writes)
         made = self.head
         self.pass_time(half_s)
-        if ending is Ending.DONE:
+        if ending is RequestResult.DONE:
             self._see(made, True, sent_at)
             self.known = replace(self.known, swapped_round=self.known.round)
             turn = None if swap.info.guest else self.heard.turn

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bucketlog import Error, OutcomeUnknown
 from bucketlog.api.database import checkout_of
-from bucketlog.checkout.turns import Turn
+from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
@@ -179,7 +179,7 @@ async def test_one_process_s_transactions_on_one_key_wait_in_line_past_their_tim
 async def test_a_dead_transactions_ticket_is_removed():
     with s3_world() as world:
         a, b = await world.start("a"), await world.start("b")
-        await a.run(Turn(a.db._checkout, b"n").take())
+        await a.run(PlaceInQueue(a.db._checkout, b"n").take())
         a.crash()
         await b.db.transact(lambda tx: tx.add("n", 1))
         assert await total(world) == 1

@@ -15,7 +15,7 @@ from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog.tuning import Tuning
 from bucketlog.writer import listener, timing
-from bucketlog.writer.vocabulary import Ear
+from bucketlog.writer.vocabulary import InboxMode
 from bucketlog_lab.simulation import virtual
 
 
@@ -53,7 +53,7 @@ async def test_a_glance_that_does_not_reach_the_end_shows_a_crowd():
     with s3_world() as world:
         checkout = checkout_of((await world.start("a")).db)
         leave_posts(world, 150)
-        glancing = start_listening(checkout, front(world).position, Ear.GLANCE)
+        glancing = start_listening(checkout, front(world).position, InboxMode.GLANCE)
         await asyncio.sleep(1)
         assert glancing.heard(checkout.env.now(), 0).crowd > 150
         assert world.bucket.count("GET", names.inbox_shard(0)) == 0

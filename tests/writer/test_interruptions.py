@@ -23,7 +23,7 @@ from bucketlog.protocol.index import Configure
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
-from bucketlog.writer import doubts, naming
+from bucketlog.writer import naming, unsettled
 from bucketlog.writer.commit import Committer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -237,7 +237,7 @@ async def test_a_write_that_is_abandoned_on_a_full_disk_stays_behind_the_next(mo
         held = world.bucket.inject("hold", "PUT", names.INBOX, client="a", count=2)
         old = a.spawn(a.db.put("k", "old"))
         await held.reached(2)
-        monkeypatch.setattr(doubts, "add_flag", lambda *_: None)
+        monkeypatch.setattr(unsettled, "add_flag", lambda *_: None)
         failing = world.bucket.inject("outage", "PUT", client="a.2" if is_killed else "a")
         if is_killed:
             a.crash()
@@ -261,7 +261,7 @@ async def test_a_write_whose_id_the_disk_cannot_take_is_not_sent(monkeypatch):
 
     with World() as world:
         a = await world.start("a")
-        monkeypatch.setattr(doubts._UnderWay, "_create", full)
+        monkeypatch.setattr(unsettled._UnderWay, "_create", full)
         with pytest.raises(DiskError, match=r"Nothing was written.*No space"):
             await a.db.put("k", 1)
         monkeypatch.undo()
@@ -526,7 +526,7 @@ def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url
         return await swap(*arguments)
 
     def stop(*_):
-        under_way.extend(write.id.hex() for each in doubts._locking for write in each.writes)
+        under_way.extend(write.id.hex() for each in unsettled._locking for write in each.writes)
         blocking.put("k", "stopped")
         head = checkout_of(blocking._inner).health.head
         decided.extend(id.hex() for frame in head.frames for id in frame.ids())
@@ -592,7 +592,7 @@ def test_a_coroutines_blocking_writes_settle_an_async_one_and_do_not_starve_it(u
             writing.add_done_callback(lambda _: is_sent.set())
             while await is_sent.wait() and not writing.done():
                 is_sent.clear()
-                ids += {write.id for each in doubts._locking for write in each.writes} - {*ids}
+                ids += {write.id for each in unsettled._locking for write in each.writes} - {*ids}
                 if cancels:
                     writing.cancel()
                 write_each_local()
@@ -675,7 +675,7 @@ def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_
                 assert not blocking.outcome(id).saved
                 monkeypatch.undo()
             except RuntimeError:  # the loop was stopped
-                ids |= {write.id for each in doubts._locking for write in each.writes}
+                ids |= {write.id for each in unsettled._locking for write in each.writes}
                 blocking.put("other", 1)
             except Unavailable:
                 assert was_interrupted
@@ -708,7 +708,9 @@ def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url
         writing = loop.create_task(main())
         with pytest.raises(KeyboardInterrupt) as ended:
             loop.run_until_complete(writing)
-        [id] = write_ids(ended.value) if is_named else [it.id.hex() for each in doubts._locking for it in each.writes]
+        [id] = (
+            write_ids(ended.value) if is_named else [it.id.hex() for each in unsettled._locking for it in each.writes]
+        )
         blocking.put("other", 1)
         assert not blocking.outcome(id).saved
         with pytest.raises(Unavailable) if is_named else nullcontext():

@@ -19,9 +19,9 @@ from bucketlog.stored_log.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
 from bucketlog.writer import large
-from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import Preparations
 from bucketlog.writer.pending import Exposure, Write
+from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -271,7 +271,7 @@ async def test_a_stray_file_among_the_doubts_holds_up_no_write():
 
 def test_settling_a_doubt_twice_leaves_the_folder_in_which_another_process_is_about_to_note_one(tmp_path):
     (tmp_path / "doubts").mkdir()
-    Doubts(tmp_path).remove(bytes(16))
+    UnsettledWrites(tmp_path).remove(bytes(16))
     assert (tmp_path / "doubts").exists()
 
 

@@ -72,7 +72,7 @@ class AsyncAdministration(AsyncWrites):
             raise InvalidInput(f"`keep_history` must be a number of seconds, 0 or more, not {keep_history!r}.")
         self._forget_past()
         if remember and not dry_run:
-            await self._checkout.settle_doubts()
+            await self._checkout.settle_abandoned_writes()
         return await collect(
             self._checkout,
             dry_run=dry_run,

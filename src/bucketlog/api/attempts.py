@@ -10,7 +10,7 @@ from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
 from bucketlog.checkout import Checkout
-from bucketlog.checkout.turns import Turn, contended_key
+from bucketlog.checkout.contention import PlaceInQueue, contended_key
 from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
@@ -28,13 +28,13 @@ class TransactionRuns:
         self._message = message
         self._left_s = checkout.env.patience(checkout.timeout_s)
         self._conflicts = 0
-        self._turn: Turn | None = None
+        self._place: PlaceInQueue | None = None
 
     async def run(self, function: Callable[[Transaction], Any]) -> Transacted:
-        # Only the first try needs to ask the bucket: a refusal, or a turn, leaves the copy just confirmed.
+        # Only the first try needs to ask the bucket: a refusal, or queueing, leaves the copy just confirmed.
         max_staleness: float | None = 0
         was_repaired = False
-        await self._checkout.settle_doubts()
+        await self._checkout.settle_abandoned_writes()
         try:
             while True:
                 try:
@@ -58,38 +58,38 @@ class TransactionRuns:
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
         run_s = self._checkout.env.work_time() - began_at
-        request, turn = await transaction._request(self._message), self._turn
+        request, place = await transaction._request(self._message), self._place
         if not request.writes.keys:
             await self._leave_queue()
             return Transacted(None, transaction.lineage, value, transaction.commit)
-        if turn is None:
+        if place is None:
             key = await self._checkout.read(lambda newest: contended_key(newest, request), None)
             if key is not None:
                 await self._queue_for(key)
                 return None
         try:
-            saved = await self._save(turn.ended_by(request) if turn else request)
+            saved = await self._save(place.ended_by(request) if place else request)
             return Transacted(saved.commit, saved.lineage, value, transaction.commit)
         except Conflict as conflict:
             self._conflicts += 1
-            if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and not (turn.left_s if turn else self._left_s)():
+            if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and not (place.left_s if place else self._left_s)():
                 raise
             if conflict.key is None or self._conflicts < _CONFLICTS_BEFORE_QUEUEING:
                 return None
-            if turn is None:
+            if place is None:
                 await self._queue_for(conflict.key.encode())
             elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and (
                 request.expect or request.ranges
-            ):  # beaten in its own turn
+            ):  # beaten at the front
                 seconds = 2 * run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
                 with self._queueing():
-                    await turn.claim_right_of_way(request, seconds)
+                    await place.claim_right_of_way(request, seconds)
         return None
 
     async def _queue_for(self, key: bytes) -> None:
-        self._turn = Turn(self._checkout, key, self._left_s)
+        self._place = PlaceInQueue(self._checkout, key, self._left_s)
         with self._queueing():
-            if not await self._turn.take():
+            if not await self._place.take():
                 raise Conflict(
                     f"Other transactions kept {show_key(key)!r} busy until the timeout, so nothing was written.",
                     show_key(key),
@@ -105,6 +105,6 @@ class TransactionRuns:
             raise self._checkout.client.unavailable("queue for a contended key, so nothing was written") from error
 
     async def _leave_queue(self) -> None:
-        turn, self._turn = self._turn, None
-        if turn:
-            await turn.leave()
+        place, self._place = self._place, None
+        if place:
+            await place.leave()

@@ -59,7 +59,7 @@ class AsyncJobLedger:
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
         jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
         [id] = jobs
-        await checkout.settle_doubts()
+        await checkout.settle_abandoned_writes()
         request = await submissions.dated_addition(checkout, jobs, self._database._max_staleness or 0)
         route = None
 
@@ -251,13 +251,13 @@ class AsyncJobLedger:
             )
         selection = Selection(state, name, epoch_seconds(since, "since", -math.inf), require_id_prefix(id_prefix))
         if not dry_run:
-            await self._database._checkout.settle_doubts()
+            await self._database._checkout.settle_abandoned_writes()
         with naming_writes():
             return await change_many(self._database._checkout, change, selection, dry_run)
 
     async def _wait_while_stopping(self, id: str) -> None:
         checkout = self._database._checkout
-        await checkout.settle_doubts()
+        await checkout.settle_abandoned_writes()
         left_s = checkout.env.wait(checkout.timeout_s)
         await self._wait_until(id, lambda job: job.state != "cancelled" or not _is_stopping(job), left_s)
 

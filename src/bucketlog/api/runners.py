@@ -34,7 +34,7 @@ class AsyncRunners:
 
         checkout = self._database._checkout
         name = require_label(name, "runner's name", MAX_ID_BYTES)
-        await checkout.settle_doubts()
+        await checkout.settle_abandoned_writes()
         if runners := await checkout.read(lambda view: to_drain(view, name), 0):
             await checkout.commit(draining(runners, checkout.clock.latest()), ambient_fences(checkout))
         return runners

@@ -38,10 +38,10 @@ from bucketlog.replica.restore import view_at
 from bucketlog.replica.tidying import keep_compact
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.calls import earlier_runs
-from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.order import behind_interrupted
 from bucketlog.writer.pending import CLOSED, Fence
+from bucketlog.writer.unsettled import UnsettledWrites
 
 if TYPE_CHECKING:
     from bucketlog.writer.commit import Committer
@@ -106,7 +106,7 @@ class Checkout:
         self._log = log = Log(client, local, store_id, interval_s)
         self._replica, self._poller = log.replica, log.poller
         self._access = WriteAccess(folder, client)
-        self._doubts = Doubts(folder)
+        self._unsettled = UnsettledWrites(folder)
         self._saved_by_host: Decision | None = None
         self._lineage_of_host: bytes | None = None
         self._is_write_expected = False
@@ -128,7 +128,7 @@ class Checkout:
     def _committer(self) -> "Committer":
         from bucketlog.writer.commit import Committer  # a command that only reads need not load the write side
 
-        committer = Committer(self.client, self._local, self._log, self._doubts)
+        committer = Committer(self.client, self._local, self._log, self._unsettled)
         committer.is_closed = self._is_closing
         return committer
 
@@ -136,7 +136,7 @@ class Checkout:
     def _sequencer(self) -> "Sequencer":
         from bucketlog.writer.sequencer import Sequencer
 
-        return Sequencer(self.client, self._committer, self._doubts, self._replica.spares, self._require_writable)
+        return Sequencer(self.client, self._committer, self._unsettled, self._replica.spares, self._require_writable)
 
     @property
     def _writer(self) -> "Writer | None":
@@ -447,7 +447,7 @@ class Checkout:
         max_staleness_s: float | None = 0,
     ) -> Decision | None:
         """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again."""
-        await self.settle_doubts()
+        await self.settle_abandoned_writes()
         left_s = self.env.patience(self.timeout_s)
         while request := await self.read(plan, max_staleness_s):
             with suppress(Conflict):
@@ -457,7 +457,7 @@ class Checkout:
             max_staleness_s = 0
         return None
 
-    async def settle_doubts(self) -> None:
+    async def settle_abandoned_writes(self) -> None:
         """Afterwards each write that this checkout had abandoned shows in every read, or can never land.
 
         `commit` and `update` begin with it. So must any other call that reads to see whether it need write, since
@@ -466,9 +466,9 @@ class Checkout:
         await behind_interrupted(self.client, self.folder, self.timeout_s)
         if earlier_runs():
             await self._sequencer.behind_earlier_calls(self.timeout_s)
-        if self._doubts.ids():
+        if self._unsettled.ids():
             await self.require_home()
-            await self._committer.settle_doubts(self.timeout_s)
+            await self._committer.settle_abandoned_writes(self.timeout_s)
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
@@ -485,7 +485,7 @@ class Checkout:
 
     async def take_over(self, write: WriteState) -> None:
         """Settle what another process sent for this one's next commit. If it was saved, that commit only says so."""
-        self._doubts.add(write.id)
+        self._unsettled.add(write.id)
         write.decide(decision := await self.outcome(write.id))
         self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
         if not self._saved_by_host:  # it must not pass a rewind by being sent again

@@ -54,7 +54,7 @@ def _run(words: list[str], console: Console, call: Call) -> int:
 
 
 def _host(checkout: Checkout) -> asyncio.Task[None]:
-    from bucketlog.cli.guests import serve
+    from bucketlog.cli.handed_off import serve
     from bucketlog.handoff.host import host
 
     return asyncio.create_task(host(checkout.folder, partial(serve, checkout)))

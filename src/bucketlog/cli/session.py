@@ -81,7 +81,7 @@ class Session:
             if self._handed_write:
                 await checkout_of(db).take_over(self._handed_write)
             if not getattr(self.args, "dry_run", False):
-                await checkout_of(db).settle_doubts()
+                await checkout_of(db).settle_abandoned_writes()
                 checkout_of(db).expect_a_write()
             yield db
             with optional:

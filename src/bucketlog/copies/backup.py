@@ -41,8 +41,8 @@ from bucketlog.protocol.manifest import PartRef, decode_manifest
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
 from bucketlog.resets.erased import require_no_earlier_try
+from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
 from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
-from bucketlog.resets.standing import Standing, examine, leads_to, occupied, replace_head
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.tasks import Progress, in_lanes, run_all, unreported
@@ -197,7 +197,7 @@ class Copier:
                 f"Choose a new prefix. Or, if that recovery was given up, delete {folders} there."
             )
 
-    async def _reserve(self, reopens: bool) -> Standing:
+    async def _reserve(self, reopens: bool) -> HeadStatus:
         """A place that holds nothing but an earlier state of this store."""
         to, retry, deadline = self._to, Retry(self._to.env), Deadline(self._to.env, self._to.patience_s)
         is_tested = False
@@ -255,7 +255,7 @@ class Copier:
             later = (await examine(onward)).forward
             return later is not None and later.round > forward.round and await self._leads_here(onward, later)
 
-    async def _require_earlier_copy(self, found: Standing, theirs: Head) -> None:
+    async def _require_earlier_copy(self, found: HeadStatus, theirs: Head) -> None:
         to = self._to
         if not (found.is_backup or await self._is_copy(found.home)):
             raise occupied(to.bucket, "a store that takes writes")

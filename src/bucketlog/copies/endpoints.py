@@ -37,7 +37,7 @@ async def change_endpoints(
         is_vouched_for = force and is_own_added and await checkout.residence.is_home(home) is None
         with checkout.residence.vouched_for() if is_vouched_for else nullcontext():
             await checkout.residence.examine(head.index)
-            await checkout.settle_doubts()
+            await checkout.settle_abandoned_writes()
             home = cast(Home, (head := await checkout.head()).index.home)
             if (wanted := await _changed(checkout, home, added, removed, force)) != home:
                 message = f"Set the endpoints to {wanted.shown_endpoints}{', by force' * force}"

@@ -41,8 +41,8 @@ from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.erased import delete_left_behind
-from bucketlog.resets.standing import (
-    Standing,
+from bucketlog.resets.head_status import (
+    HeadStatus,
     examine,
     forward_between,
     has_spare_after,
@@ -89,7 +89,7 @@ async def _closed_last(client: BucketClient) -> str | None:
     return url if forward else None
 
 
-def _has_opened(onward: Standing, forward: Forward) -> bool:
+def _has_opened(onward: HeadStatus, forward: Forward) -> bool:
     return not onward.is_backup and onward.round > forward.round
 
 
@@ -345,11 +345,11 @@ class _Mover:
         with suppress(Unavailable):  # the next writer would
             await to.create(spare, encode_segment(spare, at.store_id, opened.frames[-1:])[1])
 
-    async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[Standing, Index]:
+    async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[HeadStatus, Index]:
         """Copy the rest, and mark the heartbeats. However long it is paused, it replaces none after the opening."""
         round, store_id = last.position.round, self._checkout.store_id
         markers = {self._old: departure, self._to: arrival}
-        found: list[Standing] = []
+        found: list[HeadStatus] = []
         index = last.index
 
         async def seal() -> None:
@@ -395,7 +395,7 @@ class _Mover:
         ids.update(grant.name.removeprefix(JOB_LEASES) for grant in open_grants(view, JOB_LEASES))
         await self._copier.copy_outputs(sorted(map(output.folder_of, ids)))
 
-    async def _require_waiting(self, round: int) -> Standing:
+    async def _require_waiting(self, round: int) -> HeadStatus:
         """The new place, while it holds only an earlier state of the store that was closed at that round."""
         found, url = await examine(self._to), self._to.bucket.url
         if found.store_id == self._checkout.store_id and (found.forward or found.head):

@@ -17,7 +17,7 @@ _VACANCY_CHECK_S = 1.0
 _SAME_VARIABLES = "USER", "BUCKETLOG_AUTHOR", "BUCKETLOG_REPLICATION"
 
 
-class Guest:
+class Caller:
     """One call. What it prints is held back until there is an exit code, so that the caller prints all or nothing."""
 
     def __init__(self, line: socket.socket, request: Request, folder: Path) -> None:
@@ -44,7 +44,7 @@ class Guest:
             await asyncio.get_running_loop().sock_sendall(self._line, message)
 
 
-Serve = Callable[[Guest], Awaitable[None]]
+Serve = Callable[[Caller], Awaitable[None]]
 
 
 async def host(folder: Path, serve: Serve) -> None:
@@ -71,14 +71,14 @@ async def _answer(line: socket.socket, folder: Path, settings: str, serve: Serve
         if not is_equal(line):
             return
         async with asyncio.timeout(SILENCE_S):
-            guest = Guest(line, request := Request.decode(await loop.sock_recv(line, MOST_BYTES)), folder)
+            caller = Caller(line, request := Request.decode(await loop.sock_recv(line, MOST_BYTES)), folder)
         if _settings(request.environ, request.cwd) != settings:
             return
-        serving = asyncio.ensure_future(serve(guest))
+        serving = asyncio.ensure_future(serve(caller))
         loop.add_reader(line, _hung_up, line, serving)
         try:
             while not (await asyncio.wait([serving], timeout=_PULSE_S))[0]:
-                guest.tell(ALIVE)
+                caller.tell(ALIVE)
         finally:
             loop.remove_reader(line)
             await stop(serving)

@@ -60,10 +60,10 @@ def peer_of(line: _socket.socket) -> list[int]:
 def is_equal(line: _socket.socket) -> bool:
     """Whether the process at the other end is running, and the system allows it just what it allows this one."""
     peer = peer_of(line)
-    return peer[1] == os.geteuid() and _standing(f"/proc/{peer[0]}") == _standing("/proc/self")
+    return peer[1] == os.geteuid() and _confinement(f"/proc/{peer[0]}") == _confinement("/proc/self")
 
 
-def _standing(process: str) -> list[object]:
+def _confinement(process: str) -> list[object]:
     status, root = _contents(f"{process}/status"), os.stat(f"{process}/root")
     spaces = [f"/ns/{name}" for name in _NAMESPACES if os.path.lexists(f"/proc/self/ns/{name}")]
     return [

@@ -67,7 +67,7 @@ class Revert:
         """`submitted_in` finds the ids of new jobs among a commit's changes."""
         try:
             if not dry_run:
-                await self._checkout.settle_doubts()
+                await self._checkout.settle_abandoned_writes()
             self._planned_at = (await self._archive.refresh()).position.commit
             tally, only = await self._check()
             jobs = submitted_in(await self._system_changes())

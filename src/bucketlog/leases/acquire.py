@@ -91,7 +91,7 @@ async def _give_back(checkout: Checkout, lease: HeldLease) -> None:
     """Close a grant whose caller was interrupted, if it has landed. Otherwise it is not renewed, and expires."""
     with suppress(Error, TimeoutError):
         async with asyncio.timeout(_GIVING_BACK_S):
-            await checkout.settle_doubts()
+            await checkout.settle_abandoned_writes()
             grant = await checkout.read(lambda view: grants.read_grant(view, lease.name), None)
             if grant and grant.token == lease.grant.token:
                 await checkout.commit(grants.closing(grant))

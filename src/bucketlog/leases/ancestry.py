@@ -16,14 +16,14 @@ from functools import cache
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from bucketlog.job_clock import Winding
+from bucketlog.job_clock import JobClockState
 from bucketlog.leases.notes import is_abandoned, marker_of
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 
 _KEEPER: Final = b"bucketlog-watch"
 _COMMANDS_MARKER: Final = "command-"
 _BLOCKS_MARKER: Final = "block-command-"
-_CLOCK_BYTES: Final = len(Winding().encode())
+_CLOCK_BYTES: Final = len(JobClockState().encode())
 _START_TIME: Final = 19  # among the fields that follow the name
 _START_BITS: Final = 40
 

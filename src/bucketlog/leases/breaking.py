@@ -22,7 +22,7 @@ async def break_lease(
     checkout: Checkout, name: str, generation: int | None, message: str, fences: Sequence[Fence]
 ) -> Grant | None:
     """The broken grant. None if the lease is free, or has another generation. A later holder is never touched."""
-    await checkout.settle_doubts()
+    await checkout.settle_abandoned_writes()
     found = await checkout.read(lambda view: grants.read_grant(view, name), 0)
     if found is None or generation not in (None, found.generation):
         return None

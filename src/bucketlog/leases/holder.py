@@ -13,7 +13,7 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop
 from bucketlog.environment import Moment
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.job_clock import Winding
+from bucketlog.job_clock import JobClockState
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost, read_grant
@@ -28,8 +28,8 @@ from bucketlog.tasks import Signal
 _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
-_WINDING_S = 1.0
-_BLOCKED_S = 2 * _WINDING_S
+_CLOCK_TICK_S = 1.0
+_BLOCKED_S = 2 * _CLOCK_TICK_S
 _COPY_LOOK_S = 0.5
 _TOUCH_SLACK_S = 2.0  # past the time at which a poll or a renewal is due
 _RETRY_S = 4.0  # for a call that was pausing between tries when an outage ended
@@ -285,7 +285,7 @@ class Tenure:
     """A `Fence` for work that can outlast a lease.
 
     While its lease is lost the work is suspended, and nothing is written but as its `lapse` allows. Its owner then
-    resumes it under a new lease, having proved that nobody else had one in between, or ends it. It also winds the
+    resumes it under a new lease, having proved that nobody else had one in between, or ends it. It also sets the
     work's clock.
     """
 
@@ -295,13 +295,13 @@ class Tenure:
         self._loop = asyncio.get_running_loop()
         self.changed = Signal()  # it was resumed or ended
         self._ended_by: str | None = None
-        self.winding = Winding(runs_until=lease.env.now(), sound_until=-math.inf)
-        self.on_change: Callable[[], object] = lambda: None  # the same, or it was wound
-        self._wind()
+        self.clock_state = JobClockState(runs_until=lease.env.now(), sound_until=-math.inf)
+        self.on_change: Callable[[], object] = lambda: None  # the same, or its clock was updated
+        self._tick()
 
-    def clock(self, now: float) -> Winding:
+    def clock(self, now: float) -> JobClockState:
         """A `JobClock`. Safe from any thread."""
-        return self.winding
+        return self.clock_state
 
     def stamp(self) -> Stamp:
         stamp = self.lease.stamp()
@@ -318,17 +318,17 @@ class Tenure:
     def _after_lapse(self) -> LapsedHeartbeat | None:
         """While the loop is running, writes wait for the lease that it will take, however long that needs."""
         lease = self.lease
-        if (lapsed := lease.after_lapse()) and lease.env.now() < self._wound_at + _BLOCKED_S:
+        if (lapsed := lease.after_lapse()) and lease.env.now() < self._updated_at + _BLOCKED_S:
             return LapsedHeartbeat(lease.deadline.began_at, has_ended=False)
         return lapsed
 
-    def _wind(self) -> None:
+    def _tick(self) -> None:
         touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()
-        self._wound_at = self.lease.env.now()
-        self.winding = self.winding.wound(self._wound_at, *touch)
+        self._updated_at = self.lease.env.now()
+        self.clock_state = self.clock_state.updated(self._updated_at, *touch)
         self.on_change()
         if not self.has_ended:
-            asyncio.get_running_loop().call_later(_WINDING_S, self._wind)
+            asyncio.get_running_loop().call_later(_CLOCK_TICK_S, self._tick)
 
     @property
     def generation(self) -> int:

@@ -6,7 +6,7 @@ Such records are only advice, and an owner that is alive puts its own back. So t
 from collections.abc import Iterable
 from typing import Final
 
-from bucketlog.checkout.turns import TICKETS
+from bucketlog.checkout.contention import TICKETS
 from bucketlog.leases.line import WAITERS
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request

@@ -17,7 +17,7 @@ from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
-from bucketlog.resets.standing import examine
+from bucketlog.resets.head_status import examine
 from bucketlog.stored_log.trail import read_collected_rounds
 
 

@@ -9,12 +9,12 @@ from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, backup_head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.standing import Standing, sound_head
+from bucketlog.resets.head_status import HeadStatus, sound_head
 from bucketlog.stored_log.end_marks import is_overtaken
 from bucketlog.stored_log.trail import read_collected_rounds
 
 
-def may_hide_a_lost_head(found: Standing, held: Position) -> bool:
+def may_hide_a_lost_head(found: HeadStatus, held: Position) -> bool:
     """If it is missing or damaged, or a recovery's work, since that may have landed on a `head` which it never saw."""
     if found.forward:
         return found.forward.round >= held.round + RECOVERY_GAP

@@ -40,6 +40,14 @@ from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
+from bucketlog.resets.head_status import (
+    HeadStatus,
+    contradiction_of,
+    examine,
+    is_same_address,
+    occupied,
+    replace_head,
+)
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import ancestors, best_index, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
@@ -50,16 +58,8 @@ from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.outputs import list_outputs, send_outputs
 from bucketlog.resets.reset import Replacement, decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
+from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.resets.second_names import note_own_alias, require_another_server
-from bucketlog.resets.stand_in import stand_in_for
-from bucketlog.resets.standing import (
-    Standing,
-    contradiction_of,
-    examine,
-    is_same_address,
-    occupied,
-    replace_head,
-)
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, is_same_state, look_at, mark_ends
 from bucketlog.snapshots.folding import parts_of
@@ -104,7 +104,7 @@ async def recover(
 
     async def attempt() -> Recovery:
         async with (
-            stand_in_for(checkout) if dry_run else nullcontext(checkout) as surveyor,
+            scratch_checkout(checkout) if dry_run else nullcontext(checkout) as surveyor,
             aclosing(checkout.client.at(checkout.url)) as origin,
         ):
             recovery = _Recovery(surveyor, origin, to, discard, pruned_outputs, dry_run)
@@ -152,7 +152,7 @@ class _Recovery:
         self._old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
         self._emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
 
-    async def survey_here(self) -> Standing:
+    async def survey_here(self) -> HeadStatus:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
         found = (place := await self._look_here(remembered)).found
         if found.forward:
@@ -194,9 +194,9 @@ class _Recovery:
             if not self._may_discard:
                 raise unread(error) from error
         # Creating it tests this guess.
-        return Place(self._origin, client.bucket.url, Standing(CREATE), self._original_of(remembered))
+        return Place(self._origin, client.bucket.url, HeadStatus(CREATE), self._original_of(remembered))
 
-    async def survey_elsewhere(self, to: BucketClient, force: bool) -> Standing:
+    async def survey_elsewhere(self, to: BucketClient, force: bool) -> HeadStatus:
         """It leaves the checkout's client at the new place."""
         checkout, earlier, is_own = self._checkout, self._predecessors, is_same_address(self._origin.bucket, to.bucket)
         found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
@@ -240,7 +240,7 @@ class _Recovery:
                 self._findings.append("This checkout goes to the new one.")
         return found
 
-    async def run(self, found: Standing, message: str, fences: Sequence[Fence]) -> Recovery:
+    async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
         self._require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
@@ -344,7 +344,7 @@ class _Recovery:
         frames = self._checkout.local.recent_frames()
         return not frames or frames[-1].leaves_wait_on
 
-    async def _require_no_late_round(self, client: BucketClient, found: Standing, last: Position) -> bool:
+    async def _require_no_late_round(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
 
         True if it found the name of the next round's spare free, in a store that waits.
@@ -375,7 +375,7 @@ class _Recovery:
         body = await last_replaced_head(client, last.store_id, self._history_round)
         if body in (b"", surveyed) or HeadBytes(body).header.position == last:
             return False
-        await self._keep_head(client, Standing(CREATE, body))  # a closed place's old versions are not read
+        await self._keep_head(client, HeadStatus(CREATE, body))  # a closed place's old versions are not read
         return True
 
     async def _stop_if_overtaken(self, head: Head) -> None:
@@ -393,7 +393,7 @@ class _Recovery:
             await client.swap(names.HEAD, overtaken_notice(head.position.round), found.replaces)
         raise _Overtaken(_late_write(client.bucket.url))
 
-    async def _stop_if_emptied(self, found: Standing) -> Standing:
+    async def _stop_if_emptied(self, found: HeadStatus) -> HeadStatus:
         """Only its lack of an anchor keeps writers from that `head`, and the recovery is about to store one."""
         client = self._client
         if (client.bucket.url, client.bucket.endpoint) not in self._emptied:
@@ -418,7 +418,7 @@ class _Recovery:
             raise
 
     async def _swap(
-        self, found: Standing, kept: str | None, new_head: Callable[[], Head], id: bytes
+        self, found: HeadStatus, kept: str | None, new_head: Callable[[], Head], id: bytes
     ) -> tuple[Recovery, Head]:
         client, first, notice = self._client, found, recovering_notice(id)
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
@@ -430,7 +430,7 @@ class _Recovery:
             if found.replaces == CREATE and not self._waited:
                 # No end mark guards this store. So the swap names an object, which any write would have replaced.
                 if etag := await replace_head(client, CREATE, notice):
-                    found = Standing(etag, notice)
+                    found = HeadStatus(etag, notice)
                     continue
             elif await replace_head(client, found.replaces, head.encode()):
                 if is_hurried:
@@ -526,7 +526,7 @@ class _Recovery:
     def _history_s(self) -> float:
         return setting.last_known(self._checkout.local.view(), best_index(self._salvage.indexes, self._held))
 
-    def _trouble_at(self, found: Standing, url: str) -> str:
+    def _trouble_at(self, found: HeadStatus, url: str) -> str:
         if any(url == emptied for emptied, _ in self._emptied):
             return f"The objects of {url} have been deleted, all but its head."
         if found.head is None:
@@ -537,7 +537,7 @@ class _Recovery:
         if not self._may_discard:
             self._left_out.refuse()
 
-    def report(self, found: Standing) -> Recovery:
+    def report(self, found: HeadStatus) -> Recovery:
         held, abandoned = self._held, self._left_out.commit
         salvaged = held.commit - self._began_at.commit
         finding = (
@@ -697,16 +697,16 @@ class _Recovery:
                 "Check the AWS settings, or recover in another checkout."
             )
 
-    async def _before_replacing(self, client: BucketClient, surveyed: Standing, found: Standing) -> str | None:
+    async def _before_replacing(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> str | None:
         self._account_for(client, surveyed, found)
         return await self._keep_head(client, found)
 
-    def _account_for(self, client: BucketClient, surveyed: Standing, found: Standing) -> None:
+    def _account_for(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> None:
         if found.head:
             self._left_out.note_new_head(client.bucket.url, found.head, surveyed.head, self._held)
             self._require_nothing_lost()
 
-    async def _keep_head(self, client: BucketClient, found: Standing) -> str | None:
+    async def _keep_head(self, client: BucketClient, found: HeadStatus) -> str | None:
         """Beside its segments, where any later recovery finds it.
 
         It is named below the new floor, so it stays as long as all else that the recovery leaves behind.

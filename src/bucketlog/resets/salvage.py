@@ -21,9 +21,9 @@ from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import forward_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
+from bucketlog.resets.head_status import sound_head
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
-from bucketlog.resets.standing import sound_head
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import in_lanes

@@ -8,8 +8,8 @@ from bucketlog.errors import Conflict, Unavailable
 from bucketlog.places.aliases import is_alias
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol.places import show_endpoint
+from bucketlog.resets.head_status import is_same_address
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.standing import is_same_address
 
 
 async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: bool) -> None:

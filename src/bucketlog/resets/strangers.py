@@ -6,7 +6,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.protocol import names
 from bucketlog.protocol.format_1 import GUARD
-from bucketlog.resets.standing import occupied
+from bucketlog.resets.head_status import occupied
 
 _FIXED_KEYS = names.HEAD, TRAITS, names.TRAIL, names.ANCHOR, names.BELL, names.SPOT_CHECK, GUARD
 # Nothing is deleted by this pattern, so it need not be exact.

@@ -15,12 +15,12 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
 from bucketlog.protocol.position import Position
+from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.standing import Standing, examine, forward_between, is_same_address, replace_head
 from bucketlog.stored_log.end_marks import mark_end
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
-Replacing = Callable[[BucketClient, Standing, Standing], Awaitable[object]]
+Replacing = Callable[[BucketClient, HeadStatus, HeadStatus], Awaitable[object]]
 
 
 class Place(Struct, eq=False):
@@ -28,7 +28,7 @@ class Place(Struct, eq=False):
 
     server: BucketClient  # of any place there
     url: str
-    found: Standing
+    found: HeadStatus
     copy_of: Home | None = None
     awaited_after: int = -1  # the newest round of a forwarding address that leads here: even a copy may then open
     leads_on: bool = False  # its own forwarding address leads to a place that has been looked at
@@ -132,7 +132,7 @@ class Predecessors:
             with suppress(Unavailable):  # if only `head` has rotted, the other objects still hold commits
                 async with aclosing(server.at(url)) as client:
                     if entry := await client.listed(names.HEAD):
-                        self.places.append(Place(server, url, Standing(entry.etag), unread=error))
+                        self.places.append(Place(server, url, HeadStatus(entry.etag), unread=error))
             return
         if place.found.store_id in (None, self._checkout.store_id):
             self._seen[url, endpoint], place.awaited_after = place, after
@@ -177,7 +177,7 @@ class Predecessors:
             await mark_ends(old, held, waits, found if found.head else place.found, body)
 
 
-async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced: Standing, mark: bytes) -> None:
+async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes) -> None:
     """A `head` that was lost was probably at the local copy's round."""
     ends = {held: waits} | ({head.position: head.index.waits_for_spares} if (head := replaced.head) else {})
     for last, is_waited_for in ends.items():
@@ -185,10 +185,10 @@ async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced:
             await mark_end(client, last, mark)
 
 
-def is_same_state(before: Standing, now: Standing) -> bool:
+def is_same_state(before: HeadStatus, now: HeadStatus) -> bool:
     """Whether nothing but ordinary writes, or damage, can have come between."""
 
-    def state(found: Standing) -> object:
+    def state(found: HeadStatus) -> object:
         return found.forward, found.is_backup, found.home, found.head and found.head.position.lineage
 
     return now.store_id is None or state(before) == state(now)

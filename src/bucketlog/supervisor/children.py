@@ -18,7 +18,7 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import BOOT_VARIABLE, Environment, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
-from bucketlog.job_clock import CLOCK_VARIABLE, Winding
+from bucketlog.job_clock import CLOCK_VARIABLE, JobClockState
 from bucketlog.leases.ancestry import marker_content, own_id
 from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.fences import inherited_fences, parent_leases
@@ -230,7 +230,7 @@ class _DeadlineRelay:
         self._path = path
         self._on_thawed = on_thawed
         self._written: Stamp | None = None
-        self._wound: Winding | None = None
+        self._written_state: JobClockState | None = None
         self._unwritten: Stamp | None = None  # the last that we complained of
         self._ordered: list[Stamp] = []  # what the keeper's times came from
         self._woken = threading.Event()
@@ -243,11 +243,11 @@ class _DeadlineRelay:
         self._write(self._holding.stamp())
 
     def write_clock(self) -> None:
-        """Into the marker, whose lock shows the command that someone is still there to wind it."""
-        if isinstance(self._holding, Tenure) and (winding := self._holding.winding) != self._wound:
+        """Into the marker, whose lock shows the command that someone is still there to set it."""
+        if isinstance(self._holding, Tenure) and (clock_state := self._holding.clock_state) != self._written_state:
             with suppress(OSError), open(marker_of(self._path), "r+b", buffering=0) as marker:
-                marker.write(winding.encode())
-                self._wound = winding
+                marker.write(clock_state.encode())
+                self._written_state = clock_state
 
     def start(self) -> None:
         """The command starts as soon as its leases show time left."""

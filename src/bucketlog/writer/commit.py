@@ -32,12 +32,12 @@ from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
-from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.lapses import require_fences
 from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
 from bucketlog.writer.naming import as_errand, enlist, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.pending import CLOSED, Fence, Write
+from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import refusal, with_effects
 
 _LONGEST_WITHDRAWAL_S = 3.0
@@ -53,13 +53,13 @@ _large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyD
 class Committer:
     """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, doubts: Doubts) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, unsettled: UnsettledWrites) -> None:
         self._client = client
         self._env = client.env
         self._local = local
         self._log, self._replica = log, log.replica
         self.writer = Writer(client, local, log)
-        self._doubts = doubts
+        self._unsettled = unsettled
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
@@ -125,7 +125,7 @@ class Committer:
             raise OutcomeUnknown(f"The outcome is not known yet. {error}", id.hex()) from error
         if decision is None and at.round < window[-1]:
             decision = await self._cancel(id, at, timeout_s)
-        self._doubts.remove(id)
+        self._unsettled.remove(id)
         if gone and not (decision and decision.verdict <= Verdict.EDITED):
             raise HistoryGone(
                 f"The bucket no longer keeps the part of the log that would show whether {id.hex()} was saved, so "
@@ -150,9 +150,9 @@ class Committer:
             return await self._decide(write, timeout_s)
         return None
 
-    async def settle_doubts(self, timeout_s: float) -> None:
+    async def settle_abandoned_writes(self, timeout_s: float) -> None:
         """Make sure that no write which was abandoned before now can land after the caller's next."""
-        if not (ids := self._doubts.ids()):
+        if not (ids := self._unsettled.ids()):
             return
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
@@ -162,16 +162,16 @@ class Committer:
                         await asyncio.gather(*settling)
                         return
                     await asyncio.sleep(_DENIAL_CHECK_S)
-                    ids = [id for id in self._doubts.ids() if id in ids]
+                    ids = [id for id in self._unsettled.ids() if id in ids]
         except TimeoutError:
             raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
 
     async def close(self) -> None:
         self.is_closed = True
-        name_in_current_error(self._doubts.under_way.callers_writes)
+        name_in_current_error(self._unsettled.under_way.callers_writes)
         await self.writer.close()
         await stop(*self._settling.values())
-        self._doubts.under_way.close()
+        self._unsettled.under_way.close()
 
     @property
     def _is_behind(self) -> bool:
@@ -187,7 +187,7 @@ class Committer:
             elif self._replica.known.round < window_of(id).stop - 1:
                 with suppress(HistoryGone, InvalidInput):
                     await self.outcome(id, self._client.patience_s)
-            self._doubts.remove(id)
+            self._unsettled.remove(id)
 
         if id not in self._settling:
             task = self._settling[id] = asyncio.create_task(settle())
@@ -214,7 +214,7 @@ class Committer:
         ):
             require_fences(fences)
             began_at = self._env.work_time()
-            await self.settle_doubts(timeout_s)
+            await self.settle_abandoned_writes(timeout_s)
             timeout_s = max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
@@ -403,7 +403,7 @@ class Committer:
         write.timers.append(self._env.call_later(timeout_s - withdrawal_s, withdraw, unless=is_moving))
         if not self._has_written:
             self._check_denials(write, Denials(self._client, Action.COMMIT))
-        write.note_id = partial(self._doubts.under_way.note, write)
+        write.note_id = partial(self._unsettled.under_way.note, write)
         enlist(write)
         try:
             try:
@@ -446,7 +446,7 @@ class Committer:
             write.give_up(Error("The write was interrupted."))
         retrieve_failure(write.result)
         write.note_id = write.check = None
-        self._doubts.note_end(write)
+        self._unsettled.note_end(write)
         if is_interrupted and not self.is_closed:
             self._settle(write.id, write.seen)
 

@@ -27,7 +27,20 @@ from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
 from bucketlog.writer.timing import LINGER_S, is_calm, shards_for
-from bucketlog.writer.vocabulary import Action, Ask, Ear, Ending, Facts, Heard, Look, Peek, Read, Send, Swap, Wait
+from bucketlog.writer.vocabulary import (
+    Action,
+    Ask,
+    Facts,
+    Heard,
+    InboxMode,
+    Look,
+    Peek,
+    Read,
+    RequestResult,
+    Send,
+    Swap,
+    Wait,
+)
 
 _REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of them
 _REMEMBERED_POSTS = 16
@@ -68,7 +81,7 @@ class Writer:
     async def read_ahead(self) -> None:
         """Sync, for a caller that plans its write from what it reads. The write then need not read `head` again."""
         if self.machine.state is State.IDLE:
-            self._listen(Ear.BELL, self._replica.known.combining)
+            self._listen(InboxMode.BELL, self._replica.known.combining)
         await self._log.whole_head()
         self.machine.read_ended(True, self._env.now())
 
@@ -121,7 +134,7 @@ class Writer:
                     if not await self._step():
                         return
                 except Unconfirmed:
-                    self.machine.swap_ended(Ending.FAILED, self._env.now())
+                    self.machine.swap_ended(RequestResult.FAILED, self._env.now())
                 except Error as error:
                     self.machine.abdicate()
                     if isinstance(error, Corrupt) and not (is_repairing or isinstance(error, DamagedObject)):
@@ -149,7 +162,7 @@ class Writer:
             self._answerer.answer(listener.recent)
         for action in self.machine.step(facts, self._env.now()):
             match action:
-                case Ear():
+                case InboxMode():
                     self._listen(action, facts.known.combining)
                 case Send(writes, ahead):
                     self._send(cast(Sequence[Write], writes), ahead)
@@ -195,7 +208,7 @@ class Writer:
         is_outdated |= self._poller.error is not None  # a read will meet it again, if it lasts
         if self._moved_at != client.moved_at:  # its posts lie in an inbox that nobody reads any more
             self._moved_at = client.moved_at
-            self.machine.send_ended(pending.waiting(), Ending.FAILED, now)
+            self.machine.send_ended(pending.waiting(), RequestResult.FAILED, now)
         heard = Heard()
         if header and (listener := self._listener):
             if listener.is_serving or listener.has_news:
@@ -220,27 +233,31 @@ class Writer:
         frames = max(held if held and held[-1].chain == at.chain else [], head.frames if head else [], key=len)
         return RecentRounds.of(frames, at)
 
-    def _listen(self, ear: Ear, info: CombinerInfo) -> None:
-        if ear is Ear.DEAF:
+    def _listen(self, inbox_mode: InboxMode, info: CombinerInfo) -> None:
+        if inbox_mode is InboxMode.DEAF:
             self.rounds.builder.rest()
             if self._listener and (self._listener.is_serving or self.machine.state is not State.IDLE):
                 self._stop_listening()
             return
-        if self._listener and self._listener.is_serving and ear is Ear.BELL:
+        if self._listener and self._listener.is_serving and inbox_mode is InboxMode.BELL:
             self._stop_listening()
         if self._listener is None:
             self._listener = Listener(
                 self._client, self._replica.store_id, self._own_posts, self._listening, self._work
             )
             self._listener.on_post = self._note_post
-        if ear is not Ear.BELL and not self._listener.is_serving and (header := self._replica.known.header):
+        if (
+            inbox_mode is not InboxMode.BELL
+            and not self._listener.is_serving
+            and (header := self._replica.known.header)
+        ):
             self._listener.recent = self._recent(self._listener.recent, header.position)
             head, stale_at = self._replica.known.head, self._client.clock.fine_time() - _STALE_POST_S
             frames = head.frames if head else self._replica.latest
             self._listener.first_round = max((frame.round for frame in frames if frame.time < stale_at), default=0)
-        if ear is Ear.SERVE and not is_calm(info.crowd):
+        if inbox_mode is InboxMode.SERVE and not is_calm(info.crowd):
             self._listening.ensure(self._strain.watch)
-        self._listener.listen(ear, info)
+        self._listener.listen(inbox_mode, info)
 
     def _note_post(self, post: Post) -> None:
         self.rounds.builder.read_ahead(post)
@@ -264,10 +281,10 @@ class Writer:
 
         async def send() -> None:
             ending = await letter.send()
-            ending = ending if moved_at == self._client.moved_at else Ending.FAILED  # it lies in the old place
+            ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             self.machine.send_ended(writes, ending, self._env.now())
             self.machine.lag.note_trip(self._env.now() - sent_at)
-            if ending is not Ending.DONE:
+            if ending is not RequestResult.DONE:
                 self._seals_names &= not letter.is_name_refused
                 self._work.set()
 
@@ -278,7 +295,7 @@ class Writer:
             return
         await self.rounds.prepare(head, swap.may_be_last)
         if self._replica.known.round > head.position.round:  # a far writer that never lost would never post
-            return self.machine.swap_ended(Ending.OUTDATED, self._env.now())
+            return self.machine.swap_ended(RequestResult.OUTDATED, self._env.now())
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []
@@ -290,5 +307,5 @@ class Writer:
                 del posted[1:]  # a first large round is slow to judge, and until it lands the crowd rings and resends
         ending, offered = await self.rounds.make(head, known.etag, posted, recent, swap)
         self.machine.swap_ended(ending, self._env.now())
-        if listener and ending is Ending.DONE:
+        if listener and ending is RequestResult.DONE:
             listener.room.served(offered, swap.info.guest)

@@ -18,7 +18,7 @@ from bucketlog.protocol.proposals import Post, decode_post, unpack_post
 from bucketlog.tasks import Children, Flag
 from bucketlog.writer import timing
 from bucketlog.writer.mailbox import REQUEST_TIMEOUT_S, seal_with
-from bucketlog.writer.vocabulary import Ear, Heard
+from bucketlog.writer.vocabulary import Heard, InboxMode
 from bucketlog.writer.waiting_room import WaitingRoom
 
 _FIRST_LOOKBACKS = 24, 4  # in rounds
@@ -75,7 +75,7 @@ class Listener:
         self.on_post: Callable[[Post], None] = lambda _: None
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
-        self._ear = Ear.DEAF
+        self._inbox_mode = InboxMode.DEAF
         self._is_putting_off = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
         self._listing_until = self._sharded_until = -math.inf
@@ -88,13 +88,13 @@ class Listener:
         self._has_read: set[_Source] = set()
         self._failing: dict[_Source, tuple[float, int]] = {}  # when a read last failed, and how many in a row
 
-    def listen(self, ear: Ear, info: CombinerInfo) -> None:
+    def listen(self, inbox_mode: InboxMode, info: CombinerInfo) -> None:
         """Writers post as `head` tells them to, and may go on doing so for a while after it has changed."""
-        if ear is Ear.BELL:
+        if inbox_mode is InboxMode.BELL:
             if not self._bell_reads:
                 self._start_reading_the_bell()
             return
-        now, self._ear, crowd = self._env.now(), ear, info.crowd
+        now, self._inbox_mode, crowd = self._env.now(), inbox_mode, info.crowd
         self._name_key = info.name_key or self._name_key
         if not timing.is_calm(max(crowd, self._crowd)):
             self._listing_until = now + _SHALLOW_LOOKBACK_S
@@ -119,7 +119,7 @@ class Listener:
 
     @property
     def is_serving(self) -> bool:
-        return self._ear is not Ear.DEAF
+        return self._inbox_mode is not InboxMode.DEAF
 
     @property
     def is_overhearing(self) -> bool:
@@ -130,7 +130,7 @@ class Listener:
         is_unread = ("bell" not in self._has_read and self._bell_reads > 0) or self._fetchers > 0
         if self.is_serving:
             is_unread = "listing" not in self._has_read or self._fetchers > 0
-        unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._ear is Ear.GLANCE)
+        unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._inbox_mode is InboxMode.GLANCE)
         return Heard(
             len(room) + len(self._unfetched) * self._is_putting_off,
             room.next_turn(),
@@ -146,7 +146,7 @@ class Listener:
         """On a fixed beat, so that one slow reply hides nothing."""
         while True:
             is_calm = timing.is_calm(self._crowd)
-            if is_calm and self._ear is Ear.SERVE and self._bell_reads < _MOST_BELL_READS:
+            if is_calm and self._inbox_mode is InboxMode.SERVE and self._bell_reads < _MOST_BELL_READS:
                 self._start_reading_the_bell()
             self._start_listing(not is_calm or self._env.now() < self._listing_until)
             gap_s = timing.bell_gap_s(self.room.crowd(self._env.now(), 0) if is_calm else 0, self._env.tuning)
@@ -195,7 +195,7 @@ class Listener:
 
     def _start_listing(self, is_due: bool) -> None:
         now = self._env.now()
-        is_allowed = self._ear is Ear.SERVE or (self._ear is Ear.GLANCE and not self._shards)
+        is_allowed = self._inbox_mode is InboxMode.SERVE or (self._inbox_mode is InboxMode.GLANCE and not self._shards)
         if not (is_allowed and self.recent and (is_due or now >= self._sweep_at)):
             return
         if now - self._listed_at < self._env.tuning.listen_gap_s * 0.9:
@@ -218,7 +218,9 @@ class Listener:
             for key in [entry.key for entry in page.entries if entry.key[: names.POST_STEM] not in self._known]:
                 self._note_listed(key)
             self._start_fetching()
-            if self._ear is not Ear.SERVE:  # it may have many rivals, and the rest can wait until it has won
+            if (
+                self._inbox_mode is not InboxMode.SERVE
+            ):  # it may have many rivals, and the rest can wait until it has won
                 self._unlisted = _UNLISTED_CROWD * (len(page.entries) >= _GLANCED_KEYS)
                 self._sweep_at = began_at
                 break
@@ -230,7 +232,7 @@ class Listener:
         self._note_read("listing", began_at, not isinstance(page, Unknown))
 
     async def _page(self, prefix: str, after: str, token: str | None) -> Page | Unknown:
-        most = _PAGE_KEYS if self._ear is Ear.SERVE else _GLANCED_KEYS
+        most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
         ask = partial(self._client.bucket.list, prefix, after=after, token=token, names=most)
         return await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: ask(timeout_s=s))
 
@@ -260,7 +262,7 @@ class Listener:
         """A claimant leaves a crowd's posts alone until it has won, since it may have many rivals."""
         if self._is_putting_off and not self.is_serving:
             return
-        if self._ear is not Ear.SERVE:  # of those that were sent again and again, the newest will do
+        if self._inbox_mode is not InboxMode.SERVE:  # of those that were sent again and again, the newest will do
             self._unfetched = deque({names.first_id_of_post(key): key for key in self._unfetched}.values())
         if self._may_fetch() or timing.is_calm(self._crowd + len(self._unfetched)):
             for _ in range(min(len(self._unfetched), _MOST_FETCHES - self._fetchers)):
@@ -268,7 +270,7 @@ class Listener:
                 self._children.start(self._fetch_from(self._unfetched.popleft()))
 
     def _may_fetch(self) -> bool:
-        return self._ear is Ear.SERVE and len(self.room) < _FULL_ROOM
+        return self._inbox_mode is InboxMode.SERVE and len(self.room) < _FULL_ROOM
 
     async def _fetch_from(self, key: str | None) -> None:
         while key:

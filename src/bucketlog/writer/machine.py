@@ -28,7 +28,7 @@ from bucketlog.writer.lag import Lag
 from bucketlog.writer.posting import Posting
 from bucketlog.writer.term import Term, with_guest
 from bucketlog.writer.timing import FAR_S, FRESH_FOR_POST_S, ROUND_S, is_calm
-from bucketlog.writer.vocabulary import Action, Ear, Ending, Errand, Facts, Read, Send, Swap, Wait
+from bucketlog.writer.vocabulary import Action, Errand, Facts, InboxMode, Read, RequestResult, Send, Swap, Wait
 
 _FRESH_S: Final = 0.05  # a head heard of this lately is swapped without being read again,
 _FOLLOWED_FRESH_S: Final = 1.0  # or this lately, by a process that polls, unless a read might refuse a write for free
@@ -53,13 +53,13 @@ class State(enum.Enum):
 
 
 _EARS: Final = {
-    State.IDLE: [Ear.DEAF],
+    State.IDLE: [InboxMode.DEAF],
     State.RACING: [],  # it reads the bell beside each request
-    State.POSTING: [Ear.DEAF],
-    State.CLAIMING: [Ear.GLANCE],
-    State.COMBINING: [Ear.SERVE],
-    State.YIELDING: [Ear.SERVE],
-    State.GUEST: [Ear.DEAF],
+    State.POSTING: [InboxMode.DEAF],
+    State.CLAIMING: [InboxMode.GLANCE],
+    State.COMBINING: [InboxMode.SERVE],
+    State.YIELDING: [InboxMode.SERVE],
+    State.GUEST: [InboxMode.DEAF],
 }
 
 
@@ -93,28 +93,32 @@ class Machine:
         else:
             self._note_failure(now)
 
-    def swap_ended(self, ending: Ending, now: float) -> None:
-        if ending is Ending.HELD_BACK:
+    def swap_ended(self, ending: RequestResult, now: float) -> None:
+        if ending is RequestResult.HELD_BACK:
             self._held_until = now + _HELD_BACK_S
-        elif ending is Ending.DONE:
+        elif ending is RequestResult.DONE:
             self._heard_at, self._swapped_at, self._losses, self._lost_last_swap = now, now, 0, False
             self._note_success()
             if self._term:
                 self._term.note_round(now)
         else:
-            self._must_read, self._losses = True, self._losses + (ending is not Ending.FAILED)
-            self._lost_last_swap |= ending is Ending.LOST
+            self._must_read, self._losses = True, self._losses + (ending is not RequestResult.FAILED)
+            self._lost_last_swap |= ending is RequestResult.LOST
             rank = self._posting.rank = self._random.random()
-            self._reread_at = now + 1.5 * ROUND_S * rank * (ending is Ending.LOST)  # so that most see who has won
-            if ending in (Ending.JOSTLED, Ending.FAILED):
+            self._reread_at = now + 1.5 * ROUND_S * rank * (
+                ending is RequestResult.LOST
+            )  # so that most see who has won
+            if ending in (RequestResult.JOSTLED, RequestResult.FAILED):
                 self._note_failure(now)
 
-    def send_ended(self, writes: Sequence[Errand], ending: Ending, now: float) -> None:
+    def send_ended(self, writes: Sequence[Errand], ending: RequestResult, now: float) -> None:
         for write in writes:
-            write.sent_at = now if ending is Ending.DONE and write.sends else -math.inf
-        if ending is not Ending.DONE:
+            write.sent_at = now if ending is RequestResult.DONE and write.sends else -math.inf
+        if ending is not RequestResult.DONE:
             self._note_failure(now)
-            if ending is Ending.JOSTLED and not self._term:  # by a crowd, which a swap must get through to announce
+            if (
+                ending is RequestResult.JOSTLED and not self._term
+            ):  # by a crowd, which a swap must get through to announce
                 self._rest_until = now + _THROTTLED_S * min(3, self._failures) * self._random.uniform(0.5, 1)
         elif self.state is State.POSTING:
             self._note_success()
@@ -263,11 +267,14 @@ class Machine:
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
         if known.is_own and known.waits_for_spares and swap.info.combiner == self.id:
-            return [Ear.GLANCE, swap]  # or its first round as the combiner, which is a long one, would serve nobody
+            return [
+                InboxMode.GLANCE,
+                swap,
+            ]  # or its first round as the combiner, which is a long one, would serve nobody
         return [*(self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []), swap]
 
     def _overhear(self, facts: Facts) -> list[Action]:
-        return [Ear.BELL] if self.state is State.RACING and _is_busy(facts) else []
+        return [InboxMode.BELL] if self.state is State.RACING and _is_busy(facts) else []
 
     def _terms(self, facts: Facts, now: float) -> CombinerInfo:
         """What a round that is made without the role tells the writers. It may take the role."""

@@ -21,7 +21,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn
 from bucketlog.replica.state import Known
 from bucketlog.writer import timing
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
-from bucketlog.writer.vocabulary import Ending
+from bucketlog.writer.vocabulary import RequestResult
 
 if TYPE_CHECKING:
     from bucketlog.protocol.sealed_names import Seal
@@ -81,7 +81,7 @@ class Letter:
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
         self._exposure = Exposure(posted, None)
 
-    async def send(self) -> Ending:
+    async def send(self) -> RequestResult:
         if self._is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
             replies = [await self._put(*put) for put in reversed(self._puts)][::-1]
         else:
@@ -92,8 +92,12 @@ class Letter:
         if isinstance(posted, Unknown):
             self._client.note_failure("post to the inbox", posted)
             self.is_name_refused = posted.status in (400, 414)
-            return Ending.JOSTLED if posted.hint is Hint.THROTTLED else Ending.FAILED
-        return Ending.FAILED if any(isinstance(r, Unknown) and r.hint is Hint.FAILED for r in rung) else Ending.DONE
+            return RequestResult.JOSTLED if posted.hint is Hint.THROTTLED else RequestResult.FAILED
+        return (
+            RequestResult.FAILED
+            if any(isinstance(r, Unknown) and r.hint is Hint.FAILED for r in rung)
+            else RequestResult.DONE
+        )
 
     async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
         put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=self._exposure.may_send)

@@ -16,14 +16,14 @@ from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
-from bucketlog.writer.vocabulary import Ending, Swap
+from bucketlog.writer.vocabulary import RequestResult, Swap
 
 _SEAL_WAIT_S = 0.5
 _CROWDED_SEAL_FACTOR = 8
 
 
 class Made(NamedTuple):
-    ending: Ending
+    ending: RequestResult
     offered: list[Proposal] = []  # noqa: RUF012
 
 
@@ -63,16 +63,16 @@ class Rounds:
         writes = self._pending.ready(at)
         agenda, guest = self._agenda(head, writes, posted)
         if view.position != at or (agenda.large and agenda.large.at != at):  # another process has moved the copy on
-            return Made(Ending.OUTDATED)
+            return Made(RequestResult.OUTDATED)
         if not (agenda.proposals or swap.even_if_empty):
-            return Made(Ending.HELD_BACK)
+            return Made(RequestResult.HELD_BACK)
         try:
             new_head, attachments = self.builder.build(head, view, agenda, recent, _info(head, agenda, swap))
         except Error as error:
             if guest is None:
                 raise
             self._abandon(guest, error)
-            return Made(Ending.OUTDATED)
+            return Made(RequestResult.OUTDATED)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
         confirm = self._log.confirmer.confirm_swap
@@ -81,13 +81,13 @@ class Rounds:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):
             self._large_round = new_head.position.round if guest else self._large_round
-            return Made(Ending.DONE, agenda.proposals)
+            return Made(RequestResult.DONE, agenda.proposals)
         if reply.hint is Hint.UNSENT:
             exposure.undo()
         has_no_winner, self._unreplaced_etag = etag == self._unreplaced_etag, etag
         if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
-            return Made(Ending.JOSTLED)
-        return Made(Ending.LOST if reply.hint is Hint.RACED else Ending.FAILED)
+            return Made(RequestResult.JOSTLED)
+        return Made(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
 
     def _agenda(self, head: Head, writes: list[Write], posted: list[Proposal]) -> tuple[Agenda, Write | None]:
         """With the large write that has the round to itself, if one does."""

@@ -24,12 +24,12 @@ from bucketlog.replica.spares import Spares
 from bucketlog.tasks import run_all
 from bucketlog.writer.calls import Call, Claim, OpenCommit, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.lapses import may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.naming import as_errand, enlist, naming_to_awaiters
 from bucketlog.writer.order import CHECK_S, in_callers_order
 from bucketlog.writer.pending import Fence
+from bucketlog.writer.unsettled import UnsettledWrites
 
 
 class Sequencer:
@@ -39,13 +39,13 @@ class Sequencer:
         self,
         client: BucketClient,
         committer: Committer,
-        doubts: Doubts,
+        unsettled: UnsettledWrites,
         spares: Spares,
         require_writable: Callable[[], Awaitable[None]],
     ) -> None:
         self._client = client
         self._committer = committer
-        self._doubts = doubts
+        self._unsettled = unsettled
         self._spares = spares
         self._require_writable = require_writable
 
@@ -62,7 +62,7 @@ class Sequencer:
             return decision
 
     async def behind_earlier_calls(self, timeout_s: float) -> None:
-        """Afterwards no call that the caller may have abandoned can land, unless its id is among the doubts."""
+        """Afterwards no call that the caller may have abandoned can land, unless its id is noted as unsettled."""
         if not (runs := earlier_runs()):
             return
         oldest = next((calls for _, calls in runs if any(call.is_running_here for call in calls)), None)
@@ -91,7 +91,7 @@ class Sequencer:
             # One that was sent may have a cancellation on its way, behind which the others were waiting.
             for group in sent, [commit for commit in commits if commit not in sent]:
                 await run_all(self._take_over(commit, timeout_s) for commit in group)
-                await self._committer.settle_doubts(timeout_s)
+                await self._committer.settle_abandoned_writes(timeout_s)
 
     async def _take_over(self, commit: OpenCommit, timeout_s: float) -> None:
         if commit.can_be_taken_over:
@@ -100,7 +100,7 @@ class Sequencer:
         for write in (sender.write for sender in commit.senders):
             if write and not write.has_ended and (id := write.id) not in (b"", write.cancelled_id):
                 write.cancelled_id = id
-                self._doubts.add(id)
+                self._unsettled.add(id)
 
     async def _commit_through_outages(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
@@ -125,7 +125,7 @@ class Sequencer:
                 if sender.loop is not asyncio.get_running_loop() and (write := sender.exposed_write()):
                     enlist(write)
                     if write.may_land:
-                        self._doubts.add(write.id)
+                        self._unsettled.add(write.id)
         if isinstance(outcome, Error):
             raise outcome
         return outcome
@@ -153,7 +153,7 @@ class Sequencer:
                 if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
                     request = replace(request, lineage=write.request.lineage)
         await self._require_writable()
-        with await in_callers_order(self._client, self._doubts.checkout_folder, timeout_s):
+        with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
             await self.behind_earlier_calls(timeout_s)
             return await self._committer.commit(request, claim, timeout_s)
 
@@ -165,5 +165,5 @@ class Sequencer:
             await self._require_writable()  # a copy cannot tell
             return await self._committer.saved(doubt, request, timeout_s, large)
         except Error:
-            self._doubts.add(id)
+            self._unsettled.add(id)
             raise doubt from None

@@ -60,7 +60,7 @@ class Facts(NamedTuple):
     download_s: float = 0.0  # how long polls take, if they are bringing much
 
 
-class Ending(enum.Enum):
+class RequestResult(enum.Enum):
     """Of a swap, or a post."""
 
     DONE = enum.auto()
@@ -71,7 +71,7 @@ class Ending(enum.Enum):
     FAILED = enum.auto()
 
 
-class Ear(enum.Enum):
+class InboxMode(enum.Enum):
     """How to listen for other writers."""
 
     DEAF = enum.auto()
@@ -113,4 +113,4 @@ class Wait(NamedTuple):
     until: float
 
 
-Action = Ear | Send | Peek | Ask | Look | Read | Swap | Wait  # only the last of a step takes time
+Action = InboxMode | Send | Peek | Ask | Look | Read | Swap | Wait  # only the last of a step takes time

@@ -7,7 +7,7 @@ from typing import Any
 from unittest import mock
 
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.checkout.turns import Turn
+from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog.jobs.runner.chores import Chores
 from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
@@ -34,7 +34,7 @@ _CALLS = {
     "write: judged ahead": (Forejudgement, "build"),
     "write: records kept": (ReadAhead, "advance"),
     "write: sealed name read": (Seal, "open"),
-    "write: transaction queued": (Turn, "take"),
+    "write: transaction queued": (PlaceInQueue, "take"),
 }
 
 

@@ -18,7 +18,7 @@ from bucketlog.environment import Environment
 from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
-from bucketlog.job_clock import Winding, current_clock
+from bucketlog.job_clock import JobClockState, current_clock
 from bucketlog.jobs.ledger import holds, keys, ledger
 from bucketlog.jobs.ledger import manage as management
 from bucketlog.jobs.ledger import submit as submissions
@@ -57,12 +57,11 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
 from bucketlog.resets import recovery
+from bucketlog.resets.head_status import examine
 from bucketlog.resets.reset import Replacement
-from bucketlog.resets.standing import examine
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.doubts import Doubts
 from bucketlog.writer.large import LargeCommit
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.mailbox import Letter
@@ -70,6 +69,7 @@ from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.rounds import Rounds
+from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate
@@ -178,8 +178,8 @@ async def an_outage_ends_the_attempt(regain, custody):
     return False
 
 
-@plant(Winding, "proven_s", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
-def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, winding, since, now):
+@plant(JobClockState, "proven_s", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
+def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, clock_state, since, now):
     return now - since
 
 
@@ -526,8 +526,8 @@ def an_interruption_names_no_write(may_be_saved, write):
     return False
 
 
-@plant(Doubts, "ids", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
-def a_write_does_not_wait_for_an_abandoned_one(ids, doubts):
+@plant(UnsettledWrites, "ids", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
+def a_write_does_not_wait_for_an_abandoned_one(ids, unsettled):
     return []
 
 

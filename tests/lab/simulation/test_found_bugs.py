@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog import write_ids
 from bucketlog.checkout import Checkout
-from bucketlog.checkout.turns import Turn
+from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.state_db import StateDb
@@ -357,7 +357,7 @@ async def test_a_call_that_is_cancelled_after_its_commit_names_it(call):
 @virtual
 async def test_a_disk_that_fills_as_a_transaction_queues_is_not_taken_for_an_outage():
     with World() as world:
-        a, b, send = await world.start("a"), await world.start("b"), Turn.send
+        a, b, send = await world.start("a"), await world.start("b"), PlaceInQueue.send
 
         async def beaten(transaction):
             transaction.put("k", transaction.get("k").version)
@@ -368,6 +368,6 @@ async def test_a_disk_that_fills_as_a_transaction_queues_is_not_taken_for_an_out
             a.machine.set_free_bytes(0)
             await send(turn, *args)
 
-        with mock.patch.object(Turn, "send", as_the_disk_fills), pytest.raises(DiskError):
+        with mock.patch.object(PlaceInQueue, "send", as_the_disk_fills), pytest.raises(DiskError):
             await a.run(a.db.transact(beaten))
         assert (await b.run(b.db.get("k"))).value == "b"

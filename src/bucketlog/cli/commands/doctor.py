@@ -20,7 +20,7 @@ from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 from bucketlog.places.residence import describe_copy
 from bucketlog.places.whereabouts import original_of
-from bucketlog.resets.standing import examine
+from bucketlog.resets.head_status import examine
 
 _SHARED_FILE_SYSTEMS = (
     *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),

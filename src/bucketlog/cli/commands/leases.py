@@ -86,7 +86,7 @@ def _row(now: float, it: LeaseInfo) -> tuple[object, ...]:
 
 async def _break(session: Session, db: AsyncDatabase, name: str) -> int:
     checkout = checkout_of(db)
-    await checkout.settle_doubts()
+    await checkout.settle_abandoned_writes()
     if grant := await checkout.read(lambda view: read_grant(view, user_lease(name)), 0):
         holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.clock.time() - grant.granted_at)
         session.require_consent("Break it", f"{holder} has held {name!r} for {age}. This stops its work.")

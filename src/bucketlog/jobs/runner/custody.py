@@ -99,7 +99,7 @@ class Custody:
 
     async def _withdraw(self) -> bool:
         """Left alone, a claim that landed would cost the job an attempt."""
-        await self._checkout.settle_doubts()
+        await self._checkout.settle_abandoned_writes()
         if (job := await self._read()) and job.grant:
             unclaiming = ledger.transition(job.entry, job.stored, f"job {self.id}: not started")
             await self._checkout.commit(closing(job.grant, unclaiming))

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, InvalidInput
-from bucketlog.job_clock import Winding, on_clock
+from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
 from bucketlog.jobs.output.relay import Echo, Relay
@@ -52,7 +52,7 @@ class Ending(Struct):
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
-    run_clock: Winding = Winding()  # it stands while its processes are frozen
+    run_clock: JobClockState = JobClockState()  # it stands while its processes are frozen
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
@@ -72,7 +72,7 @@ class Ending(Struct):
             self.block.note_release(Release.of(lease) if lease else None)
 
     def note_thawed(self, now: float, until: float) -> None:
-        self.run_clock = Winding(now - self.run_clock.time_at(now), max(now, until))
+        self.run_clock = JobClockState(now - self.run_clock.time_at(now), max(now, until))
 
     def note_raised(self, error: BaseException) -> None:
         self.error = f"It raised {type(error).__name__}."

@@ -17,7 +17,7 @@ from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.schedules import cron, schedules
 from bucketlog.jobs.schedules.cron import Mark
-from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleTerms, Standing
+from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleTerms
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.proposals import Request
@@ -44,13 +44,13 @@ class _Followed(Struct, eq=False, gc=False):
         return terms.schedule, terms.timezone, record.state, record.since, record.first, record.last
 
     def times(self, stored_mark: records.Entry | None) -> tuple[float, float]:
-        """When it is due, by the bucket's clock, and its `Standing.moved_after`."""
+        """When it is due, by the bucket's clock, and its `ScheduleProgress.moved_after`."""
         record, mark = self.entry.record, self.entry.marked(stored_mark).mark
         if record is None or mark is None or not self.is_usable:
             return math.inf, -math.inf
         if not isinstance(mark, Mark):
             return _AT_ONCE, -math.inf
-        return mark.slot, Standing(record, mark).moved_after()
+        return mark.slot, ScheduleProgress(record, mark).moved_after()
 
     def differs(self) -> bool:
         if (record := self.entry.record) is None or record.state == "removed":
@@ -113,17 +113,17 @@ class Scheduler:
             entry, (due_at, moved_after) = each.entry.marked(marked[1]), self._times[marked]
             if (record := entry.record) is None or not (due_at <= due_time or moved_after > latest):
                 continue
-            standing, terms = entry.standing(view, record, now, latest), record.terms
+            progress, terms = entry.progress(view, record, now, latest), record.terms
             slots: list[int] = []
-            if standing.mark and standing.mark.slot <= due_time:
-                slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, standing.mark, int(due_time))
-                standing = Standing(standing.record, mark)
+            if progress.mark and progress.mark.slot <= due_time:
+                slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, progress.mark, int(due_time))
+                progress = ScheduleProgress(progress.record, mark)
             if slots and terms.overlap == "skip":
                 slots = [] if schedules.is_unfinished(view, entry.name, slots[-1]) else slots[-1:]
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
                     jobs[id] = JobRecord(entry.name, round(due_time, 3), terms.args)
-            requests.append(entry.saving(standing))
+            requests.append(entry.saving(progress))
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:
                 break

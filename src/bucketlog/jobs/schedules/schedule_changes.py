@@ -12,7 +12,7 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger, submit
 from bucketlog.jobs.schedules import cron, schedules
 from bucketlog.jobs.schedules.marks import SubmittedThrough
-from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleRecord, ScheduleTerms, Standing
+from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleRecord, ScheduleTerms
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import decode_value
@@ -46,8 +46,8 @@ class ScheduleChange(Struct, frozen=True):
 class Step(Struct, frozen=True):
     entry: ScheduleEntry
     action: Action
-    before: Standing | None
-    after: Standing | None
+    before: ScheduleProgress | None
+    after: ScheduleProgress | None
 
     def saving(self) -> Request:
         return self.entry.saving(self.after) if self.after and self.after is not self.before else Request()
@@ -76,7 +76,7 @@ class Planner:
                 raise InvalidInput(f"No job is named {name!r}, and the store has no schedule of that name.")
             if name in jobs and (terms := ScheduleTerms.of(jobs[name])):
                 steps.append(self._setting(entry, terms))
-            elif (before := self._standing(entry)) and before.record.state != "removed":
+            elif (before := self._progress(entry)) and before.record.state != "removed":
                 if name in jobs or prune or names is not None:
                     steps.append(Step(entry, "removed", before, before.stopped("removed")))
                 else:
@@ -85,7 +85,7 @@ class Planner:
 
     def switching(self, name: str, state: Literal["active", "paused"]) -> list[Step]:
         entry = schedules.load(self._view, name)
-        if (before := self._standing(entry)) is None or before.record.state == "removed":
+        if (before := self._progress(entry)) is None or before.record.state == "removed":
             return []
         if before.record.state == state:
             return [Step(entry, "unchanged", before, before)]
@@ -94,8 +94,8 @@ class Planner:
         return [Step(entry, "resumed", before, schedules.started(before.record.terms, self._now, before.last_run()))]
 
     def _setting(self, entry: ScheduleEntry, terms: ScheduleTerms) -> Step:
-        if (before := self._standing(entry)) is None:
-            first = entry.standing(self._view, ScheduleRecord(terms), self._now, self._latest)
+        if (before := self._progress(entry)) is None:
+            first = entry.progress(self._view, ScheduleRecord(terms), self._now, self._latest)
             return Step(entry, "added", None, first)
         if before.record.state == "removed":
             return Step(entry, "added", before, before.changed(terms, self._now))
@@ -103,20 +103,20 @@ class Planner:
             return Step(entry, "unchanged", before, before)
         return Step(entry, "changed", before, before.changed(terms, self._now))
 
-    def _standing(self, entry: ScheduleEntry) -> Standing | None:
+    def _progress(self, entry: ScheduleEntry) -> ScheduleProgress | None:
         if entry.record is None:
             return None
         try:
             cron.require_schedule(entry.record.terms.schedule, entry.record.terms.timezone)
         except InvalidInput as error:
             raise InvalidInput(f"Update this machine's zone data to change {entry.name!r}. {error}") from None
-        return entry.standing(self._view, entry.record, self._now, self._latest)
+        return entry.progress(self._view, entry.record, self._now, self._latest)
 
-    def _as_stored(self, entry: ScheduleEntry) -> Standing | None:
+    def _as_stored(self, entry: ScheduleEntry) -> ScheduleProgress | None:
         """It needs neither the time nor the zone, unless the mark is still the first release's."""
         if entry.record and not isinstance(entry.mark, SubmittedThrough):
-            return Standing(entry.record, entry.mark)
-        return self._standing(entry)
+            return ScheduleProgress(entry.record, entry.mark)
+        return self._progress(entry)
 
 
 async def change(
@@ -135,10 +135,10 @@ async def change(
     return [step.shown() for step in steps]
 
 
-def _show(name: str, standing: Standing | None) -> Schedule | None:
-    if standing is None or (state := standing.record.state) == "removed":
+def _show(name: str, progress: ScheduleProgress | None) -> Schedule | None:
+    if progress is None or (state := progress.record.state) == "removed":
         return None
-    terms, next_at = standing.record.terms, standing.mark.slot if standing.mark else None
+    terms, next_at = progress.record.terms, progress.mark.slot if progress.mark else None
     return Schedule(
         name, terms.schedule, terms.timezone, terms.missed, decode_value(terms.args), state, next_at, terms.overlap
     )

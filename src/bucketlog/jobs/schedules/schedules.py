@@ -64,7 +64,7 @@ class ScheduleRecord(Struct, frozen=True, omit_defaults=True):
     was_paused: bool = False  # when it was removed
 
 
-class Standing(Struct, frozen=True):
+class ScheduleProgress(Struct, frozen=True):
     """A schedule and how far it has got."""
 
     record: ScheduleRecord
@@ -81,30 +81,30 @@ class Standing(Struct, frozen=True):
             return self.record.since - MARGIN_S
         return run.slot - (_LARGEST_ZONE_ERROR_S if self.record.terms.depends_on_zone_data else MARGIN_S)
 
-    def stopped(self, state: ScheduleState) -> "Standing":
+    def stopped(self, state: ScheduleState) -> "ScheduleProgress":
         was_paused = self.record.state == "paused"
-        return Standing(replace(self.record, state=state, last=self.last_run(), was_paused=was_paused), None)
+        return ScheduleProgress(replace(self.record, state=state, last=self.last_run(), was_paused=was_paused), None)
 
-    def changed(self, terms: ScheduleTerms, now: float) -> "Standing":
+    def changed(self, terms: ScheduleTerms, now: float) -> "ScheduleProgress":
         record, last = self.record, self.last_run()
         if record.state == "active" and terms.has_times_of(record.terms):
-            return Standing(replace(record, terms=terms), self.mark)
+            return ScheduleProgress(replace(record, terms=terms), self.mark)
         if last and terms.timezone != record.terms.timezone and cron.runs_all_day(terms.schedule):
             last = cron.mark_at(terms.timezone, last.slot)  # it has no run of the day that could be repeated
         if record.state == "paused" or record.was_paused:
-            return Standing(replace(record, terms=terms, state="paused", last=last, was_paused=False), None)
+            return ScheduleProgress(replace(record, terms=terms, state="paused", last=last, was_paused=False), None)
         return started(terms, now, last)
 
     def _has_moved(self) -> bool:
         return self.mark is not None and self.record.first < self.mark.slot
 
 
-def started(terms: ScheduleTerms, now: float, last: Mark | None = None) -> Standing:
+def started(terms: ScheduleTerms, now: float, last: Mark | None = None) -> ScheduleProgress:
     """It owes nothing for the time before `now`."""
     if last and last.slot > now + _LARGEST_ZONE_ERROR_S:
         last = None  # a wrong clock submitted it
     mark = cron.first_after(terms.schedule, terms.timezone, now, last)
-    return Standing(ScheduleRecord(terms, since=int(now), first=mark.slot if mark else 0, last=last), mark)
+    return ScheduleProgress(ScheduleRecord(terms, since=int(now), first=mark.slot if mark else 0, last=last), mark)
 
 
 class ScheduleEntry(Struct, frozen=True):
@@ -122,26 +122,26 @@ class ScheduleEntry(Struct, frozen=True):
     def marked(self, mark: records.Entry | None) -> "ScheduleEntry":
         return ScheduleEntry(self.name, self.record, marks.decode(mark[0]) if mark else None, mark[1] if mark else 0)
 
-    def standing(self, view: LocalView, record: ScheduleRecord, now: float, latest: float) -> Standing:
+    def progress(self, view: LocalView, record: ScheduleRecord, now: float, latest: float) -> ScheduleProgress:
         """Where `record` stands, once a mark from the first release or from a wrong clock is put right.
 
         `latest` is the latest that it can be, by any clock that is not disproved.
         """
         if isinstance(self.mark, SubmittedThrough):
-            standing = self._after_old_mark(view, record, self.mark.time, now)
+            progress = self._after_old_mark(view, record, self.mark.time, now)
         elif self.record is None:
             return started(record.terms, now)
         else:
-            standing = Standing(record, self.mark)
-        return started(record.terms, now) if record.state == "active" and standing.moved_after() > latest else standing
+            progress = ScheduleProgress(record, self.mark)
+        return started(record.terms, now) if record.state == "active" and progress.moved_after() > latest else progress
 
-    def saving(self, standing: Standing) -> Request:
-        changes: dict[bytes, bytes | None] = {mark_key(self.name): ledger.encode(standing.mark)}
-        if standing.record is not self.record:
-            changes[record_key(self.name)] = ledger.encode(standing.record)
+    def saving(self, progress: ScheduleProgress) -> Request:
+        changes: dict[bytes, bytes | None] = {mark_key(self.name): ledger.encode(progress.mark)}
+        if progress.record is not self.record:
+            changes[record_key(self.name)] = ledger.encode(progress.record)
         return Request(ledger.writes_of(changes), expect=[(mark_key(self.name), self.mark_version)])
 
-    def _after_old_mark(self, view: LocalView, record: ScheduleRecord, through: int, now: float) -> Standing:
+    def _after_old_mark(self, view: LocalView, record: ScheduleRecord, through: int, now: float) -> ScheduleProgress:
         terms = record.terms
         slot = _newest_slot(view, self.name, through)
         if slot is not None and cron.next_slot(terms.schedule, terms.timezone, slot - 1) != slot:
@@ -149,7 +149,7 @@ class ScheduleEntry(Struct, frozen=True):
             near = cron.mark_at(terms.timezone, slot + _USUAL_ZONE_ERROR_S * terms.depends_on_zone_data)
             return started(terms, now, near)
         following = cron.next_slot(terms.schedule, terms.timezone, through)
-        return Standing(record, cron.mark_at(terms.timezone, following))
+        return ScheduleProgress(record, cron.mark_at(terms.timezone, following))
 
 
 def mark_key(name: str) -> bytes:

@@ -14,7 +14,7 @@ from bucketlog.stored_log.spares import rival_of_last
 _MISSES_TO_BELIEVE = 4
 
 
-class Standing(Struct, frozen=True):
+class HeadStatus(Struct, frozen=True):
     """One look at a place's `head`. That it is missing or damaged is a guess, which a conditional write then tests."""
 
     replaces: str  # its ETag, or CREATE if it is missing
@@ -48,10 +48,10 @@ class Standing(Struct, frozen=True):
         return self.head.index.home if self.head else None
 
 
-async def examine(client: BucketClient) -> Standing:
+async def examine(client: BucketClient) -> HeadStatus:
     misses = 0
 
-    async def attempt() -> Standing | Unknown:
+    async def attempt() -> HeadStatus | Unknown:
         nonlocal misses
         reply = await client.get(names.HEAD)
         if isinstance(reply, Fetched):
@@ -59,10 +59,10 @@ async def examine(client: BucketClient) -> Standing:
                 return _decode(reply)
             except Corrupt as error:
                 is_damaged = await client.is_stored(names.HEAD, reply)
-                return Standing(reply.etag, reply.body) if is_damaged else garbled(names.HEAD, error)
+                return HeadStatus(reply.etag, reply.body) if is_damaged else garbled(names.HEAD, error)
         misses += reply.hint in (Hint.MISSING, Hint.DENIED)  # under a narrow policy, S3 denies a missing key
         is_missing = misses >= _MISSES_TO_BELIEVE and await client.look_up(names.HEAD) is None
-        return Standing(CREATE) if is_missing else reply
+        return HeadStatus(CREATE) if is_missing else reply
 
     return await client.until_answered(Action.READ, f"read {client.bucket.url}/head", attempt)
 
@@ -76,15 +76,15 @@ def sound_head(data: bytes) -> bytes:
     return data
 
 
-def _decode(reply: Fetched) -> Standing:
+def _decode(reply: Fetched) -> HeadStatus:
     etag, body = reply.etag, reply.body
     if forward := forward_in(body):
         handover_in(body)
-        return Standing(etag, body, unwrap_first(Kind.CLOSED, body).store_id, forward=forward)
+        return HeadStatus(etag, body, unwrap_first(Kind.CLOSED, body).store_id, forward=forward)
     if kind_of(body) == Kind.BACKUP and len(body) == reply.object_size == ENVELOPE_BYTES:
-        return Standing(etag, body, unwrap_first(Kind.BACKUP, body).store_id)
+        return HeadStatus(etag, body, unwrap_first(Kind.BACKUP, body).store_id)
     head = HeadBytes(body).whole()
-    return Standing(etag, body, head.position.store_id, head)
+    return HeadStatus(etag, body, head.position.store_id, head)
 
 
 async def has_spare_after(client: BucketClient, head: Head) -> bool:

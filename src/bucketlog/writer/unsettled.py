@@ -16,7 +16,7 @@ from bucketlog.writer.pending import Write
 _NO_ID = bytes(ID_BYTES)
 
 
-class Doubts:
+class UnsettledWrites:
     """The ids of this checkout's abandoned writes. Each is also an empty file, for a script's next command."""
 
     def __init__(self, folder: Path) -> None:

@@ -14,7 +14,7 @@ from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
 from bucketlog.cli.parsing import parse
 from bucketlog.cli.session import HOSTS_SHARE, Session
 from bucketlog.errors import Conflict
-from bucketlog.handoff.host import Guest
+from bucketlog.handoff.host import Caller
 from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
 from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
@@ -27,8 +27,8 @@ class _Declined(Exception):
     """The caller is to run it."""
 
 
-async def serve(checkout: Checkout, guest: Guest) -> None:
-    request = guest.request
+async def serve(checkout: Checkout, caller: Caller) -> None:
+    request = caller.request
     command, args = parse(request.words, request.environ)
     is_long = getattr(args, "prefix", False) or getattr(args, "at", None) is not None
     if command.name not in COMMANDS or is_long or args.verbose:
@@ -38,50 +38,50 @@ async def serve(checkout: Checkout, guest: Guest) -> None:
         raise _Declined
     if not checkout.bucket.has_current_keys():
         raise _Declined
-    session = _GuestSession(args, checkout, guest)
+    session = _HandedOffSession(args, checkout, caller)
     try:
-        with witnessed_by(guest.tell_write_id):
+        with witnessed_by(caller.tell_write_id):
             async with asyncio.timeout(HOSTS_SHARE * session.timeout_s):
                 code = await command.handler().run(session) or 0
     except Conflict as error:  # an answer, where any other error may be this process's own
         code = session.console.failure(error)
-    await guest.exit(code)
+    await caller.exit(code)
 
 
-class _GuestConsole(Console):
-    def __init__(self, args: Namespace, guest: Guest) -> None:
+class _HandedOffConsole(Console):
+    def __init__(self, args: Namespace, caller: Caller) -> None:
         super().__init__(args.json, args.quiet)
-        self._guest = guest
+        self._caller = caller
 
     def is_terminal(self, stream: int) -> bool:
-        return str(stream) in self._guest.request.terminals
+        return str(stream) in self._caller.request.terminals
 
     def read(self, most_bytes: int) -> bytes:
-        if self._guest.request.input is not None:
-            return self._guest.request.input
+        if self._caller.request.input is not None:
+            return self._caller.request.input
         if not self.is_terminal(STDIN):
-            self._guest.tell(WANTS_INPUT)
+            self._caller.tell(WANTS_INPUT)
         raise _Declined
 
     def write(self, data: bytes) -> None:
-        self._guest.print(STDOUT, data)
+        self._caller.print(STDOUT, data)
 
     def _tell(self, data: bytes) -> None:
-        self._guest.print(STDERR, data)
+        self._caller.print(STDERR, data)
 
 
-class _GuestDatabase(AsyncDatabase):
+class _HandedOffDatabase(AsyncDatabase):
     """Its writes are under the caller's leases, and under none of this process's."""
 
-    def __init__(self, checkout: Checkout, max_staleness: float | None, guest: Guest) -> None:
-        super().__init__(checkout, max_staleness, False, Path(guest.request.cwd))
+    def __init__(self, checkout: Checkout, max_staleness: float | None, caller: Caller) -> None:
+        super().__init__(checkout, max_staleness, False, Path(caller.request.cwd))
         self._stop_watching()  # the checkout is not its to close
-        self._guest = guest
+        self._caller = caller
 
     def _fences(self) -> Sequence[Fence]:
-        parents = leases_of(self._guest.pid, self._guest.request.environ, leases_folder(self._checkout))
-        descent = descent_of(self._guest.pid, self._guest.request.environ)
-        holders = holders_of(descent, self._guest.request.environ)
+        parents = leases_of(self._caller.pid, self._caller.request.environ, leases_folder(self._checkout))
+        descent = descent_of(self._caller.pid, self._caller.request.environ)
+        holders = holders_of(descent, self._caller.request.environ)
         return [*inherited_fences(self._checkout, parents), *holders_fences(self._checkout, holders, descent, parents)]
 
     async def commit(self, **changes: Any) -> Saved:
@@ -91,10 +91,10 @@ class _GuestDatabase(AsyncDatabase):
         return await super().commit(**changes)
 
 
-class _GuestSession(Session):
-    def __init__(self, args: Namespace, checkout: Checkout, guest: Guest) -> None:
-        super().__init__(args, _GuestConsole(args, guest))
-        self._db = _GuestDatabase(checkout, None if self.is_offline else 0, guest)
+class _HandedOffSession(Session):
+    def __init__(self, args: Namespace, checkout: Checkout, caller: Caller) -> None:
+        super().__init__(args, _HandedOffConsole(args, caller))
+        self._db = _HandedOffDatabase(checkout, None if self.is_offline else 0, caller)
 
     @asynccontextmanager
     async def open(self, **_: object) -> AsyncIterator[AsyncDatabase]:

@@ -21,11 +21,11 @@ from bucketlog.writer.naming import as_errand
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
 TICKETS = SYSTEM + b"turns/"
-_LONGEST_TURN_S = 3.0  # then whoever is next removes the tickets ahead, since their holders may be dead
+_LONGEST_AT_FRONT_S = 3.0  # then the next in line removes the tickets ahead, since their holders may be dead
 _POLL_S = 0.04
 _MOST_CLAIMS = 16
 
-_waiting: dict[tuple[Checkout, bytes], "Turn"] = {}  # by ticket, until it is at the front or has given up
+_waiting: dict[tuple[Checkout, bytes], "PlaceInQueue"] = {}  # by ticket, until it is at the front or has given up
 
 
 def contended_key(view: LocalView, request: Request) -> bytes | None:
@@ -44,8 +44,8 @@ def _ranges_read_by(request: Request) -> list[tuple[bytes, bytes]]:
     return [(read[first][0], max(end for _, end in read[first:last])) for first, last in pairwise(cuts)]
 
 
-class Turn:
-    """One ticket in a key's queue, from joining it until the write that ends the turn."""
+class PlaceInQueue:
+    """One ticket in a key's queue, from joining it until the write that gives it up."""
 
     def __init__(self, checkout: Checkout, key: bytes, left_s: Callable[[], float] = lambda: math.inf) -> None:
         self._checkout = checkout
@@ -91,8 +91,8 @@ class Turn:
                 continue
             if tickets[0] != first:
                 first, first_since = tickets[0], env.work_time()
-            if env.work_time() - first_since > _LONGEST_TURN_S + (place - 1) * _POLL_S:
-                # A live waiter further forward would have acted sooner. One at a time, each dead one would cost a turn.
+            if env.work_time() - first_since > _LONGEST_AT_FRONT_S + (place - 1) * _POLL_S:
+                # A live waiter further forward would have acted sooner. One at a time, each dead one would cost a wait.
                 await self._remove(tickets[:place])
             else:
                 heard_at = checkout.health.confirmed_at
@@ -102,7 +102,7 @@ class Turn:
         return False
 
     async def claim_right_of_way(self, request: Request, seconds: float) -> None:
-        """Plain writes take no turn, so have them held back from all that the request rests on."""
+        """Plain writes do not queue, so have them held back from all that the request rests on."""
         until = self._checkout.clock.fine_time() + min(seconds, LONGEST_CLAIM_S)
         claims = {claim.key: claim for claim in (Claimed(*keys, until) for keys in _ranges_read_by(request))}
         self._records |= dict.fromkeys(claims)
@@ -115,7 +115,7 @@ class Turn:
 
     async def leave(self) -> None:
         with suppress(Error):
-            await self._remove(list(self._records), timeout_s=_LONGEST_TURN_S)
+            await self._remove(list(self._records), timeout_s=_LONGEST_AT_FRONT_S)
 
     async def _remove(self, tickets: list[bytes], timeout_s: float | None = None) -> None:
         await self.send(removing(tickets), timeout_s)
