@@ -327,9 +327,9 @@ def test_a_runner_whose_jobs_fill_its_core_keeps_their_leases(cli):
     with bucketlog.open(cli.folder, max_staleness=0) as db:
         db.commit(submit=[{"name": "spin", "id": str(n)} for n in range(jobs)])
         one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0))), *COMMAND]
-        with (cli.folder / "log").open("w") as log:
-            words = "work", "-j", str(jobs), "--ttl", "3", "--until-idle"
-            assert cli.start(*words, command=one_core, stdout=log, stderr=log).wait(PATIENCE_S) == 0
+        words = "work", "-j", str(jobs), "--ttl", "3", "--until-idle"
+        runner = cli.start(*words, command=one_core, stdout=None, stderr=None)  # pytest shows its log on a failure
+        assert runner.wait(PATIENCE_S) == 0
         assert list(grants(db).values()) == [1] * jobs
 
 

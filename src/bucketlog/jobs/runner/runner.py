@@ -32,6 +32,7 @@ from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner import installation, roll_call
+from bucketlog.jobs.runner.admission import Admission
 from bucketlog.jobs.runner.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.runner.block_watch import BlockWatch
 from bucketlog.jobs.runner.board import Board
@@ -162,6 +163,8 @@ class Runner:
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
         self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency) if number < max_jobs]
         self._claims_left = max_jobs
+        self._admission = Admission(self._env, parts.ttl_s)
+        self._has_told_of_shortage = False
         self._route_keys = list(map(routes.route_key, parts.definitions))
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
@@ -248,7 +251,8 @@ class Runner:
         if until_idle and all(chore.due_at > timing.now for chore in chores) and self._is_idle():
             return None
         self._awaits_turn = self._board.due_count > 0 or any(chore.due_at <= timing.now for chore in chores)
-        in_line, absent = self._free_slots()
+        self._admission.look(sum(attempt.phase is not Phase.CLAIMING for attempt in self._attempts))
+        in_line, absent, room = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
         wake_at = self._board.next_due_at - self._checkout.client.clock.due_time() + timing.now
@@ -256,9 +260,12 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
+        if not room and self._admission.most_jobs < len(self._slots):
+            self._hold_back(in_line)
+            in_line, wake_at = set(), min(wake_at, self._admission.look_again_at)
         found, ask_again_at = offers(self._board, in_line, timing, self._env.random.random())
         wake_at = min(wake_at, ask_again_at)
-        for offer in found:
+        for offer in sorted(found, key=lambda offer: offer.at)[:room]:
             if self._has_come(offer.at, timing):
                 self._start(offer.slot, self._work_from, offer)
             elif offer.at > timing.now:
@@ -276,6 +283,19 @@ class Runner:
             elif self._has_come(at, timing):
                 self._start(chore.do, chore.do)
         return wake_at
+
+    def _hold_back(self, in_line: set[bytes]) -> None:
+        """Unless it is about to have room, jobs must not wait for its slots."""
+        if not self._admission.is_short_of_cpu:
+            return
+        if in_line:
+            self._start(_LEAVING, self._leave_line)
+        if self._board.due_count and not self._has_told_of_shortage:
+            self._has_told_of_shortage = True
+            self._reporter.warn(
+                f"While it is short of CPU, this runner takes {self._admission.most_jobs} jobs at once, not "
+                f"{len(self._slots)}. For more, give it more cores or a longer TTL."
+            )
 
     def _prepare_for_slots(self, slots: JobChore, timing: ClaimTiming) -> float:
         """Whoever is to submit the next slots checks the clock just before. Returns when to ask again."""
@@ -406,11 +426,13 @@ class Runner:
         await steering.introduce(self._checkout, {name: definition}, self._board.capabilities.queues)
         await limits.enforce(self._checkout, name)
 
-    def _free_slots(self) -> tuple[set[bytes], list[bytes]]:
-        """Those that stand in line, and the others."""
+    def _free_slots(self) -> tuple[set[bytes], list[bytes], int]:
+        """Those that stand in line, those that should join it, and how many more jobs the runner may claim."""
         taken = self._tasks.keys() | {attempt.slot for attempt in self._attempts}
         in_line = {slot for slot in self._slots if slot not in taken and self._is_in_line(slot)}
-        return in_line, [slot for slot in self._slots if slot not in taken and slot not in in_line]
+        absent = [slot for slot in self._slots if slot not in taken and slot not in in_line]
+        room = max(0, self._admission.most_jobs - (len(self._slots) - len(in_line) - len(absent)))
+        return in_line, absent[: max(0, room - len(in_line))] if self._admission.is_short_of_cpu else absent, room
 
     def _is_in_line(self, slot: bytes) -> bool:
         """With the capabilities that this runner now has."""
@@ -473,7 +495,7 @@ class Runner:
             yield keys.slot_key(claim.runner, 0), ledger.encode(claim.capabilities)
 
     async def _join_line(self) -> None:
-        _, absent = self._free_slots()
+        _, absent, _ = self._free_slots()
         changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._board.capabilities.hash))
         expect = []
         if not self._board.lists_capabilities(self._board.capabilities.hash):
