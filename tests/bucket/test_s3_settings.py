@@ -33,6 +33,7 @@ s3 =
 endpoint_url = http://127.0.0.1:1
 ignore_configured_endpoint_urls = true
 """
+DIRECTORY, IN_A_LOCAL_ZONE = "bbb--aps1-az1--x-s3", "bbb--aps1-del1-az1--x-s3"
 CREDENTIALS = "[private]\nendpoint_url = http://127.0.0.1:3\n"
 
 
@@ -82,10 +83,10 @@ def resolve(tmp_path, serve):
     proxy = serve(None)
     fence = dict.fromkeys(("HTTP_PROXY", "HTTPS_PROXY", "AWS_EC2_METADATA_SERVICE_ENDPOINT"), proxy.endpoint)
 
-    async def resolved(bucket, variables):
+    async def resolved(bucket, variables, other=None):
         environ = {"HOME": str(tmp_path), **KEYS, **fence, **variables}
         resolver = Resolver(bucket, environ, Environment(), time.time)
-        found = await resolver.get(60)
+        found = await (resolver.get_for(other, 60) if other else resolver.get(60))
         await resolver.close()
         return found[0] if isinstance(found, tuple) else found
 
@@ -103,6 +104,10 @@ def resolve(tmp_path, serve):
         ("bbb", {"AWS_ENDPOINT_URL": "http://all", "AWS_ENDPOINT_URL_S3": "https://s3:443"}, "https://s3/bbb"),
         ("bbb", {"AWS_PROFILE": "own"}, "http://127.0.0.1:1/base/bbb"),
         ("bbb", {"AWS_PROFILE": "private"}, "http://127.0.0.1:3/bbb"),
+        (DIRECTORY, {}, f"https://{DIRECTORY}.s3express-aps1-az1.ap-south-1.amazonaws.com"),
+        (IN_A_LOCAL_ZONE, {}, f"https://{IN_A_LOCAL_ZONE}.s3express-aps1-del1-az1.ap-south-1.amazonaws.com"),
+        (DIRECTORY, {"AWS_PROFILE": "private"}, f"http://127.0.0.1:3/{DIRECTORY}"),
+        (DIRECTORY, {"AWS_ENDPOINT_URL": "https://store.invalid"}, f"https://{DIRECTORY}.store.invalid"),
     ],
 )
 async def test_plain_settings_need_no_botocore_and_agree_with_it(resolve, tmp_path, bucket, variables, address):
@@ -132,6 +137,11 @@ async def test_plain_settings_need_no_botocore_and_agree_with_it(resolve, tmp_pa
 async def test_botocore_resolves_the_rest(resolve, variables, address, region):
     settings = await resolve("bbb", variables)
     assert (settings.endpoint.origin + settings.endpoint.path, settings.region) == (address, region)
+
+
+async def test_botocore_resolves_a_directory_bucket_beside_the_stores(resolve):
+    settings = await resolve("bbb", {"AWS_PROFILE": "fips"}, "bbb--usw2-az1--x-s3")
+    assert settings.endpoint.origin == "https://bbb--usw2-az1--x-s3.s3express-fips-usw2-az1.us-west-2.amazonaws.com"
 
 
 async def test_a_quoted_profile_keeps_requests_from_aws(resolve, tmp_path):

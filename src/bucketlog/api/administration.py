@@ -16,6 +16,7 @@ from bucketlog.api.results import (
 )
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.fences import ambient_fences
@@ -215,6 +216,7 @@ def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str
     for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
         if not (isinstance(text, str) and text) and (text is not None or name == "url"):
             raise InvalidInput(f"`{name}` must be text that is not empty.")
+    require_general_purpose(url)
     return aclosing(client.at(url, endpoint, profile))
 
 

@@ -379,7 +379,7 @@ class BucketClient:
         entry = await self.look_up(key)  # a proxy's page may come with a checksum of its own
         if not isinstance(entry, Listed) or (entry.etag, entry.size) != (fetched.etag, len(fetched.body)):
             return False
-        if is_etag_of(fetched.body, fetched.etag):
+        if self.bucket.capabilities.md5_etags and is_etag_of(fetched.body, fetched.etag):
             return True
         return await self.bucket.vouches_for(key, fetched.body, timeout_s=self._timeout_s(Action.READ))
 
@@ -504,13 +504,15 @@ class BucketClient:
     async def whole_listing(self, prefix: str) -> list[Listed]:
         """For where a key that is left out would be lost. It may also give a garbled key that names no object.
 
-        It lists twice, and takes a listing's word for its end only once another has found nothing after that.
+        It lists twice, and takes a sorted listing's word for its end only once another has found nothing after that.
         """
         found: dict[str, Listed] = {}
         for _ in range(2):
             after = ""
             while (entries := await self.listing(prefix, after)) and entries[-1].key > after:
                 found |= {entry.key: entry for entry in entries}
+                if not self.bucket.capabilities.sorted_listings:
+                    break
                 after = entries[-1].key
         return [found[key] for key in sorted(found)]
 

@@ -11,7 +11,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import Literal
+from typing import ClassVar, Literal
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -49,6 +49,7 @@ class Credentials(msgspec.Struct, frozen=True):
     secret: str
     token: str = ""
     expires: float = math.inf  # Unix seconds
+    token_header: ClassVar[str] = "x-amz-security-token"
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[!-~]+", self.key_id + self.token) or not self.secret.isprintable():
@@ -71,6 +72,9 @@ class _Found(msgspec.Struct):
     is_transient: bool = False
     source: str = ""  # of the keys, by botocore's name for it
     runs_a_program: bool = False  # even if what failed was a later step, such as assuming a role with its keys
+
+    def settings(self) -> Settings | None:
+        return Settings(parse_endpoint(self.route[0], "The endpoint's URL"), *self.route[1:]) if self.route else None
 
 
 class _ProgramKeys(msgspec.Struct, rename="pascal"):
@@ -110,6 +114,7 @@ class Resolver:
         self._unix_time = time
         self.settings: Settings | None = None
         self._named_region: str | None = None
+        self._of_other_buckets: dict[tuple[str, str], Settings] = {}  # by name and region
         self._held = None if NAMED_PROFILE in environ else _from_variables(environ)
         self.renewable = self._held is None  # a process's variables never change, but any other source may
         self._identity: str | None = ""  # by which the held keys were found. None if a program gave them
@@ -137,6 +142,22 @@ class Resolver:
         if not (self.settings and self._held) and self._lookup is not None:
             await asyncio.wait([self._lookup], timeout=timeout_s)
         return (self.settings, self._held) if self.settings and self._held else self._failure
+
+    async def get_for(self, bucket: str, timeout_s: float) -> tuple[Settings, Credentials] | Unknown:
+        """The same keys, with the settings for another bucket of this one's region. It may have to ask botocore."""
+        if isinstance(own := await self.get(timeout_s), Unknown):
+            return own
+        place = bucket, own[0].region
+        try:
+            settings = self._of_other_buckets.get(place) or plain_settings(self._environ, *place)
+            if settings is None:
+                found = await self._recall_or_ask(identity_digest(self._environ), place, True, wants_keys=False)
+                if (settings := found.settings()) is None:
+                    return Unknown(Hint.UNSENT if found.is_transient else Hint.DENIED, found.problem, code=found.code)
+        except InvalidInput as error:
+            return Unknown(Hint.DENIED, str(error), code="BadSettings")
+        self._of_other_buckets[place] = settings
+        return settings, own[1]
 
     def has_current_keys(self) -> bool:
         """False if a new process might get another's, as after a new login. They are then looked up again."""
@@ -228,7 +249,7 @@ class Resolver:
                 await asyncio.sleep(_HICCUP_S)  # this failure would count as a denial
                 found = await self._look_up(identity)
             if found.route and region == self._named_region:
-                self.settings = Settings(parse_endpoint(found.route[0], "The endpoint's URL"), *found.route[1:])
+                self.settings = found.settings()
         except InvalidInput as error:
             found = _Found(problem=str(error), code="BadSettings")
         finally:
@@ -272,12 +293,15 @@ class Resolver:
             credentials, source = found.credentials, _PROGRAM
         found = _Found()
         if not (self.settings and credentials):
-            found = await self._recall_or_ask(identity, wants_keys=credentials is None)
+            place = self._bucket, self._named_region
+            found = await self._recall_or_ask(identity, place, self.settings is None, wants_keys=credentials is None)
         return replace(found, credentials=found.credentials or credentials, source=source or found.source)
 
-    async def _recall_or_ask(self, identity: str, wants_keys: bool) -> _Found:
+    async def _recall_or_ask(
+        self, identity: str, place: tuple[str, str | None], wants_settings: bool, wants_keys: bool
+    ) -> _Found:
         """A refresh always asks. Only keys that expire are kept, and not a program's, which decides that itself."""
-        question = self._bucket, self._named_region, self.settings is None, wants_keys
+        question = *place, wants_settings, wants_keys
         cache = RoleCache(identity, self._env, msgspec.json.encode(question))
         if not (wants_keys and (self._held or self._expires_at < math.inf or self._were_rejected)):
             with suppress(msgspec.DecodeError):

@@ -18,7 +18,10 @@ P = TypeVar("P", bound=asyncio.Protocol | asyncio.BufferedProtocol)
 class Dialer:
     """Nothing is sent to a TLS endpoint until its certificate has been verified."""
 
-    def __init__(self, endpoint: Endpoint, proxy: Proxy | None, ca_bundle: str | None) -> None:
+    def __init__(
+        self, endpoint: Endpoint, proxy: Proxy | None, ca_bundle: str | None, *, gets_head_start: bool = True
+    ) -> None:
+        self._gets_head_start = gets_head_start  # in the checkout's next command. Only one server can
         self.endpoint = endpoint
         self._proxy = proxy
         self._first_hop = proxy.endpoint if proxy else endpoint
@@ -69,7 +72,7 @@ class Dialer:
         try:
             if self._proxy is None or not self.endpoint.tls:
                 await loop.create_connection(lambda: connection, sock=sock, **first)
-                if self.endpoint.tls:
+                if self.endpoint.tls and self._gets_head_start:
                     head_start.remember(server)
                 return connection
             transport, tunnel = await loop.create_connection(_Tunnel, sock=sock, **first)

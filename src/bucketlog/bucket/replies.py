@@ -125,9 +125,9 @@ def read_batch_delete(reply: Reply) -> Deleted | Unknown:
     return Deleted()
 
 
-def read_configuration(reply: Reply, root_tag: str) -> "Element | Unknown":
-    configuration = _document(reply, root_tag)
-    return _not_s3(reply, f"it is not a {root_tag}") if configuration is None else configuration
+def read_document(reply: Reply, root_tag: str) -> "Element | Unknown":
+    document = _document(reply, root_tag)
+    return _not_s3(reply, f"it is not a {root_tag}") if document is None else document
 
 
 def read_refusal(reply: Reply, text: str) -> Unknown:

@@ -5,7 +5,7 @@ import copy
 import hashlib
 import os
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, TypeVar, cast
@@ -38,10 +38,12 @@ from bucketlog.bucket.settings import (
     Endpoint,
     Settings,
     endpoint_variable,
+    is_directory_bucket,
     is_region,
     parse_endpoint,
     parse_location,
     proxy_for,
+    require_general_purpose,
     server_name,
     with_absolute_paths,
     with_profile,
@@ -56,6 +58,7 @@ if TYPE_CHECKING:
     from xml.etree.ElementTree import Element
 
 T = TypeVar("T")
+Twin = TypeVar("Twin", bound="S3Bucket")
 
 MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
@@ -75,8 +78,12 @@ class S3Bucket:
 
     capabilities = GENERAL_PURPOSE
     is_portable = True
+    _service = "s3"  # in a signature
+    _may_hold_a_store = True
 
     def __init__(self, url: str, env: Environment, environ: Mapping[str, str] | None = None) -> None:
+        if self._may_hold_a_store:
+            require_general_purpose(url)
         self.location = parse_location(url)
         self.url = self.location.url
         self._env = env
@@ -125,6 +132,10 @@ class S3Bucket:
         if endpoint is not None:
             parse_endpoint(endpoint, "The endpoint")
             environ |= {"AWS_ENDPOINT_URL_S3": endpoint, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false"}
+        if is_directory_bucket(url):
+            from bucketlog.bucket.express import ExpressBucket  # which most commands never need
+
+            return ExpressBucket(url, self._env, environ, self._resolver if environ == self._environ else None)
         other = S3Bucket(url, self._env, environ)
         other.traits.origin = self.traits
         if environ == self._environ and other.location.bucket == self.location.bucket:
@@ -132,7 +143,9 @@ class S3Bucket:
         return other
 
     def twin(self) -> "S3Bucket":
-        twin = S3Bucket(self.url, self._env, self._environ)
+        return self._copy_into(S3Bucket(self.url, self._env, self._environ))
+
+    def _copy_into(self, twin: Twin) -> Twin:
         twin._clock = copy.copy(self._clock)
         twin._resolver, twin._detour = self._resolver.twin(twin._signing_time), self._detour
         twin.traits.known = self.traits.known
@@ -230,7 +243,7 @@ class S3Bucket:
 
     async def configuration(self, name: str, root_tag: str, *, timeout_s: float) -> "Element | Unknown":
         """One of the bucket's own settings, such as `versioning`."""
-        read = partial(replies.read_configuration, root_tag=root_tag)
+        read = partial(replies.read_document, root_tag=root_tag)
         return await self._request("GET", None, {name: ""}, {}, b"", timeout_s, read)
 
     async def lifecycle_threat(self, *, timeout_s: float) -> str | Unknown:
@@ -242,6 +255,8 @@ class S3Bucket:
     async def list(
         self, prefix: str, *, timeout_s: float, after: str = "", token: str | None = None, names: int = 0
     ) -> Page | Unknown:
+        if not self.capabilities.sorted_listings and (after or prefix[-1:] not in ("", "/")):
+            return Unknown(Hint.UNSENT, "a directory bucket lists only whole folders")
         root = self.location.prefix
         query = {"encoding-type": "url", "list-type": "2", "prefix": root + prefix}
         if names:
@@ -257,8 +272,7 @@ class S3Bucket:
         return self._clock.read(self._env.now())
 
     async def close(self) -> None:
-        if self._pool is not None:
-            self._pool.close()
+        self._close_pool()
         await self._resolver.close()
 
     async def _look_for_mark(self, key: str, etag: str, timeout_s: float) -> Unknown | None:
@@ -288,18 +302,35 @@ class S3Bucket:
     ) -> T | Unknown:
         if key is not None and not self._is_key(key):
             return Unknown(Hint.UNSENT, f"an object's key must be 1 to {MAX_KEY_BYTES} bytes of UTF-8")
-        resolved = await self._resolver.get(timeout_s)
-        if isinstance(resolved, Unknown):
-            return resolved
-        settings, credentials = resolved
-        describe = partial(_body_headers, method, body)
+        if isinstance(signer := await self._signer(timeout_s), Unknown):
+            return signer
+        return await self._send(signer, method, key, query, headers, body, timeout_s, read, may_send)
+
+    def _signer(self, timeout_s: float) -> Awaitable[tuple[Settings, Credentials] | Unknown]:
+        return self._resolver.get(timeout_s)
+
+    async def _send(
+        self,
+        signer: tuple[Settings, Credentials],
+        method: str,
+        key: str | None,
+        query: dict[str, str],
+        headers: dict[str, str],
+        body: bytes,
+        timeout_s: float,
+        read: Callable[[Reply], T | Unknown],
+        may_send: MaySend | None = None,
+    ) -> T | Unknown:
+        settings, credentials = signer
+        describe = partial(self._body_headers, method, body)
         headers |= describe() if len(body) < _HASH_IN_THREAD_BYTES else await self._env.offload(describe)
         key_path = "" if key is None else "/" + quote(self.location.prefix + key)
         try:
             pool = self._pool_for(settings)
             headers["host"], path = pool.endpoint.authority, pool.endpoint.path + key_path or "/"
             query_text = "&".join([f"{name}={quote(query[name], safe='')}" for name in sorted(query)])
-            head = signed_head(method, path, query_text, headers, credentials, settings.region, self._signing_time())
+            scope = settings.region, self._service, self._signing_time()
+            head = signed_head(method, path, query_text, headers, credentials, *scope)
         except InvalidInput as error:
             return Unknown(Hint.DENIED, str(error), code="BadSettings")
         except UnicodeEncodeError:
@@ -308,15 +339,18 @@ class S3Bucket:
         if isinstance(reply, Unknown):
             self._detour = None
             return reply
-        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *resolved, key_path)
+        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *signer, key_path)
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
-            self._resolver.accepted()
-            self.traffic.keys_expired_s = 0.0
+            self._note_accepted()
         if not isinstance(answer, Unknown):
             self.server = reply.headers.get(b"server", b"").decode("latin-1")
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer
+
+    def _note_accepted(self) -> None:
+        self._resolver.accepted()
+        self.traffic.keys_expired_s = 0.0
 
     def _refusal(self, reply: Reply, settings: Settings, credentials: Credentials, key_path: str) -> Unknown:
         """Acts on what the refusal says, so that the caller's next try can do better."""
@@ -343,11 +377,15 @@ class S3Bucket:
     def _pool_for(self, settings: Settings) -> Pool:
         endpoint = self._detour[0] if self._detour and self._env.now() < self._detour[1] else settings.endpoint
         if self._pool is None or self._pool.endpoint != endpoint:
-            if self._pool is not None:
-                self._pool.close()
-            dialer = Dialer(endpoint, proxy_for(self._environ, endpoint), settings.ca_bundle)
+            self._close_pool()
+            proxy = proxy_for(self._environ, endpoint)
+            dialer = Dialer(endpoint, proxy, settings.ca_bundle, gets_head_start=self._may_hold_a_store)
             self._pool = Pool(dialer, self._env.now, self.traffic)
         return self._pool
+
+    def _close_pool(self) -> None:
+        if self._pool is not None:
+            self._pool.close()
 
     def _signing_time(self) -> float:
         return self.time() or self._env.wall_time()
@@ -358,10 +396,14 @@ class S3Bucket:
         except UnicodeEncodeError:
             return False
 
+    def _body_headers(self, method: str, body: bytes) -> dict[str, str]:
+        headers = {"x-amz-content-sha256": hashlib.sha256(body).hexdigest()}
+        if method in ("PUT", "POST"):
+            headers |= {"content-length": str(len(body)), **self._checksum_headers(body)}
+        return headers
 
-def _body_headers(method: str, body: bytes) -> dict[str, str]:
-    headers = {"x-amz-content-sha256": hashlib.sha256(body).hexdigest()}
-    if method in ("PUT", "POST"):  # a batch delete needs the MD5, and so does every PUT under Object Lock
-        md5 = binascii.b2a_base64(hashlib.md5(body, usedforsecurity=False).digest(), newline=False)
-        headers |= {"content-length": str(len(body)), "content-md5": md5.decode()}
-    return headers
+    @staticmethod
+    def _checksum_headers(body: bytes) -> dict[str, str]:
+        """A batch delete needs one, and so does every PUT under Object Lock."""
+        md5 = hashlib.md5(body, usedforsecurity=False).digest()
+        return {"content-md5": binascii.b2a_base64(md5, newline=False).decode()}

@@ -19,6 +19,7 @@ from bucketlog.errors import InvalidInput
 _DEFAULT_REGION = "us-east-1"
 MAX_PREFIX_BYTES = 512  # half of S3's limit on a key
 
+_DIRECTORY_BUCKET = r".+--([a-z0-9]+(?:-[a-z0-9]+)+)--x-s3"
 _PLAIN_REGION = r"(us|eu|ap|sa|ca|me|af|il|mx)-[a-z]+-\d+"  # in AWS's standard partition
 _PLAIN_SETTING = r"region|endpoint_url|ca_bundle|output|cli_\w+|aws_(access_key_id|secret_access_key|session_token)"
 _CREDENTIAL_SETTING = r"(role|sso|credential|login|web_identity|mfa)_\w+|source_profile|external_id|duration_seconds"
@@ -96,6 +97,26 @@ def parse_location(url: str) -> Location:
     return Location(bucket, f"{prefix}/" if prefix else "")
 
 
+def zone_of(bucket: str) -> str:
+    """Empty unless the name is a directory bucket's."""
+    found = bucket.endswith("--x-s3") and re.fullmatch(_DIRECTORY_BUCKET, bucket)
+    return found[1] if found else ""
+
+
+def is_directory_bucket(url: str) -> bool:
+    return bool(zone_of(parse_location(url).bucket))
+
+
+def require_general_purpose(url: str) -> None:
+    """For a place that is to hold a store or its backup."""
+    if is_directory_bucket(url):
+        raise InvalidInput(
+            "A directory bucket (S3 Express One Zone) cannot hold a store or a backup, since it is lost with its zone "
+            "and its listings are unsorted",
+            advice="Use a general purpose bucket. This one can be that store's mirror.",
+        )
+
+
 def with_absolute_paths(environ: Mapping[str, str]) -> dict[str, str]:
     """The files are read again later, when the program may be in another folder."""
     kept = dict(environ)
@@ -126,10 +147,17 @@ def plain_settings(environ: Mapping[str, str], bucket: str, region: str | None) 
     region = region or environ.get("AWS_REGION") or environ.get("AWS_DEFAULT_REGION") or profile.get("region")
     if not is_region(region := region or _DEFAULT_REGION):
         raise InvalidInput(f"{region!r} is not a region. Set AWS_REGION to a name such as eu-west-1.")
+    zone = zone_of(bucket)
     if custom := custom_endpoint(environ):
         endpoint = Endpoint(custom.tls, custom.host, custom.port, f"{custom.path}/{bucket}")
-    elif not re.fullmatch(_PLAIN_REGION, region) or "--" in bucket or (environ.get("AWS_PROFILE") and not profile):
+        if zone and not re.fullmatch(r"localhost|[\d.]+|.*:.*", custom.host):  # it has no path style under a name
+            endpoint = Endpoint(custom.tls, f"{bucket}.{custom.host}", custom.port, custom.path)
+    elif not re.fullmatch(_PLAIN_REGION, region) or (environ.get("AWS_PROFILE") and not profile):
         return None  # the last may be a mistyped profile, whose requests must not go to AWS
+    elif zone and re.fullmatch(r"[a-z0-9-]+", bucket):
+        endpoint = Endpoint(True, f"{bucket}.s3express-{zone}.{region}.amazonaws.com", 443)
+    elif "--" in bucket:
+        return None
     elif re.fullmatch(r"[a-z0-9-]+", bucket):
         endpoint = Endpoint(True, f"{bucket}.s3.{region}.amazonaws.com", 443)
     else:  # AWS's certificate does not cover a name with dots

@@ -9,7 +9,14 @@ from bucketlog.bucket.credentials import Credentials
 
 
 def signed_head(
-    method: str, path: str, query: str, headers: dict[str, str], credentials: Credentials, region: str, unix_time: float
+    method: str,
+    path: str,
+    query: str,
+    headers: dict[str, str],
+    credentials: Credentials,
+    region: str,
+    service: str,
+    unix_time: float,
 ) -> bytes:
     """The request line and headers, all of them signed so that nothing on the way can drop a condition.
 
@@ -19,12 +26,12 @@ def signed_head(
     stamp = _timestamp(int(unix_time))
     headers = {**headers, "x-amz-date": stamp}
     if credentials.token:
-        headers["x-amz-security-token"] = credentials.token
+        headers[credentials.token_header] = credentials.token
     names = sorted(headers)
     lines = [f"{name}:{headers[name]}" for name in names]
     signed_names = ";".join(names)
     canonical = "\n".join([method, path, query, *lines, "", signed_names, headers["x-amz-content-sha256"]])
-    scope = f"{stamp[:8]}/{region}/s3/aws4_request"
+    scope = f"{stamp[:8]}/{region}/{service}/aws4_request"
     signer = _scoped_signer(credentials.secret, scope).copy()
     signer.update(f"AWS4-HMAC-SHA256\n{stamp}\n{scope}\n{hashlib.sha256(canonical.encode()).hexdigest()}".encode())
     return "\r\n".join(

@@ -5,7 +5,7 @@ from urllib.parse import unquote_plus
 
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Hint, Unknown, Version
-from bucketlog.bucket.replies import read_configuration
+from bucketlog.bucket.replies import read_document
 
 
 class VersionPage(NamedTuple):
@@ -14,8 +14,8 @@ class VersionPage(NamedTuple):
 
 
 def read_versions(reply: Reply, whole_key: str) -> VersionPage | Unknown:
-    if isinstance(listing := read_configuration(reply, "ListVersionsResult"), Unknown):
-        is_ignored = not isinstance(read_configuration(reply, "ListBucketResult"), Unknown)
+    if isinstance(listing := read_document(reply, "ListVersionsResult"), Unknown):
+        is_ignored = not isinstance(read_document(reply, "ListBucketResult"), Unknown)
         return VersionPage([], {}) if is_ignored else listing  # by a server that has no versions
     decode = unquote_plus if listing.findtext("EncodingType") == "url" else str
     old = [
