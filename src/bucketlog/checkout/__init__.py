@@ -4,7 +4,6 @@ from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S as DEFAULT_TIMEOUT_S
 from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
-from bucketlog.local.view import LocalView as LocalView
 from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call

@@ -120,7 +120,6 @@ class Checkout:
         self.local: LocalData = local
         self.poller: PollControl = log.poller
         self.clock = client.clock
-        self.status, self.view, self.watching = local.status, local.view, log.poller.watching  # only for the runner
         self.rebuilder = Rebuilder(client, local, log.replica)
         self.changed, self.residence = log.replica.changed, log.replica.residence
 

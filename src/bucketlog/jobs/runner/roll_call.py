@@ -16,6 +16,7 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
+from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Unavailable
@@ -45,16 +46,16 @@ class Answer(Struct, frozen=True, array_like=True):
     lag_s: float = 0
 
 
-async def answer(checkout: Checkout, call: Entry, about: Answer) -> None:
+async def answer(client: BucketClient, call: Entry, about: Answer) -> None:
     from importlib.metadata import version
 
-    lag_s = round(max(0.0, checkout.clock.fine_time() - ledger.decode(call[0], float)), 2)
+    lag_s = round(max(0.0, client.clock.fine_time() - ledger.decode(call[0], float)), 2)
     text = ledger.encode(msgspec.structs.replace(about, version=version("bucketlog"), lag_s=lag_s))
     name, body = urlsafe_b64encode(text).decode(), b""
     if len(name) > _LONGEST_NAME:
         name, body = _long_name(text), text
     with suppress(Unavailable):
-        await checkout.client.create(f"{_ANSWERS}{call[1]:015d}/{name}", body)
+        await client.create(f"{_ANSWERS}{call[1]:015d}/{name}", body)
 
 
 def _long_name(text: bytes) -> str:

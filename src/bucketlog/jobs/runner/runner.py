@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry
 from bucketlog.bucket.timekeeping import STAMP_KEPT_S
-from bucketlog.checkout import CLOSED, Checkout, Interest, LocalView, turnaround_s
+from bucketlog.checkout import CLOSED, Checkout, Interest, turnaround_s
 from bucketlog.errors import (
     Conflict,
     Corrupt,
@@ -46,6 +46,7 @@ from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
 from bucketlog.supervisor.renewer.handle import use_renewer
@@ -105,7 +106,7 @@ async def work(
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
-        return ledger.taking_back(entry, checkout.client.clock.latest())
+        return ledger.taking_back(entry, checkout.clock.latest())
 
     if not await _sync_unless_drained(checkout, control):
         return await reporter.finish()
@@ -199,11 +200,11 @@ class Runner:
 
         self._control.listeners.append(wake)
         try:
-            with self._checkout.watching(Interest.IDLE), ExitStack() as attention:
+            with self._checkout.poller.watching(Interest.IDLE), ExitStack() as attention:
                 is_attentive = False
                 while (wake_at := self._step_if_able(until_idle)) is not None:
                     if self._awaits_turn and not is_attentive:  # time without news does not count towards a turn
-                        attention.enter_context(self._checkout.watching(Interest.SYSTEM))
+                        attention.enter_context(self._checkout.poller.watching(Interest.SYSTEM))
                     elif not self._awaits_turn:
                         attention.close()
                     is_attentive = self._awaits_turn
@@ -255,7 +256,7 @@ class Runner:
         in_line, absent, room = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
-        wake_at = self._board.next_due_at - self._checkout.client.clock.due_time() + timing.now
+        wake_at = self._board.next_due_at - self._checkout.clock.due_time() + timing.now
         if self._readiness.look_again_at <= timing.now:
             self._start(_LOOKING, self._readiness.look_again)
         else:
@@ -322,7 +323,7 @@ class Runner:
         if self._board.has_work or self._tasks.keys() - {_JOINING, _POLLING, _LOOKING, _TIMING}:
             return False
         with self._checkout.noting_damage():
-            view = self._checkout.view()
+            view = self._checkout.local.view()
             running = (ledger.load(view, key.removeprefix(keys.RUNNING).decode()) for key in self._board.running)
             queues = (job.stored.queue or routes.queue_of(view, job.stored.name) for job in running if job)
             return not any(queue in self._board.capabilities.queues for queue in queues)
@@ -375,7 +376,7 @@ class Runner:
         open_here = [(key, entry) for key, entry in released if board.is_open(entry.stored.lane)]
         for key, entry in sorted(open_here, key=lambda each: -self._priority_of(each[1].stored)):
             if await self._can_start(name := entry.stored.name):
-                waiting = replace(entry, version=version_of(self._checkout.view(), keys.job_key(entry.id)))
+                waiting = replace(entry, version=version_of(self._checkout.local.view(), keys.job_key(entry.id)))
                 leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
                 return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
         raise Conflict("It lets no job start that this slot should take.")
@@ -412,7 +413,7 @@ class Runner:
         expect = [*leave, (keys.pause_key(queue), 0), (routes.route_key(name), route[1] if route else 0)]
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
-        if is_marked(self._checkout.view(), id):
+        if is_marked(self._checkout.local.view(), id):
             self._marked.add(id)
             raise Conflict(f"The code of an earlier attempt at the job {id!r} is still running.")
         self._attempts.append(attempt := LiveAttempt(self._parts, offer, entry, may_stay, expect))
@@ -441,8 +442,8 @@ class Runner:
 
     def _catch_up(self) -> ClaimTiming:
         checkout, now = self._checkout, self._env.now()
-        health, status = checkout.health, checkout.status()
-        self._marked = {id for id in self._marked if is_marked(checkout.view(), id)}
+        health, status = checkout.health, checkout.local.status()
+        self._marked = {id for id in self._marked if is_marked(checkout.local.view(), id)}
         self._board.passed_over = self._marked | {attempt.id for attempt in self._attempts if attempt.is_unleased}
         self._board.catch_up(checkout, now)
         self._follow_routes()
@@ -450,7 +451,7 @@ class Runner:
             self._board.change_capabilities(self._readiness.capabilities)
             self._board.catch_up(checkout, now)
             self._follow_routes()
-        self._board.release_due(checkout.client.clock.due_time(), now)
+        self._board.release_due(checkout.clock.due_time(), now)
         crowd = health.header.combining.crowd if health.header else 0
         patience_s = (max(1, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
