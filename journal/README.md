@@ -34,6 +34,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
 | [Held recoveries](held-recoveries.md) | How a recovery keeps a write that is saved while its swap is held up | |
+| [Showing only saved rounds](showing-only-saved-rounds.md) | Why readers wait for spares too, except on Amazon S3, and what that costs | |
 | **Storage** | | |
 | [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
 | [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |

@@ -563,4 +563,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
 | [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
+| [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
 | [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | open |

@@ -32,5 +32,8 @@ prompt spare from 2 s to 8 s gained nothing.
 What is left is that the others are served only in the winner's fourth round, after 13 trips. It could hear them a round sooner by reading
 the bell while it confirms its first. That has not been tried.
 
+Since [readers wait for spares](../showing-only-saved-rounds.md), ten writers at 1.2 s keep the bound in ten of ten seeds on other
+servers, and in four on Amazon S3.
+
 Test: `test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits`, expected to fail, and
 `test_a_far_writer_that_keeps_winning_lets_the_others_through`.

@@ -10,6 +10,7 @@ from upkeep_helpers import joined_records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol.head import CombinerInfo
+from bucketlog.replica.confirmation import Confirmer
 from bucketlog.writer.machine import Machine
 from bucketlog_lab.simulation import records, virtual
 from bucketlog_lab.simulation.scenario import simulate
@@ -41,7 +42,8 @@ async def test_a_checkout_that_read_a_rival_round_does_not_recover_without_the_s
     spare = world.bucket.inject("hold", "PUT", "lineages/", client="rival")
     writing = rival.spawn(rival.db.put("unsaved", 1))
     await spare.reached()
-    await reader.db.sync()
+    with mock.patch.object(Confirmer, "before_showing", mock.AsyncMock()):  # as in an older release
+        await reader.db.sync()
     world.bucket.heal()
     with pytest.raises(OutcomeUnknown):
         await writing
@@ -150,7 +152,54 @@ def id_under_way(node):
     return write.id.hex()
 
 
-def test_a_write_whose_checkout_reads_a_rival_round_is_not_called_refused():
-    disaster = {"is_like_minio": True, "loses_bucket": True, "relocates": False, "waits_for_spares": True}
-    result = simulate(460, only=list(records.ACTIVITIES), fault_phase_s=6, **disaster)
-    assert "refused write applied" not in {violation.rule for violation in result.violations}
+@virtual
+async def test_a_write_whose_round_loses_the_spare_to_a_later_swap_is_made_again(world):
+    (first, second), head = await in_step(world, "first", "second")
+    spare = world.bucket.inject("hold", "PUT", "lineages/", client="first")
+    writing = first.spawn(first.db.commit(add={"n": 1}))
+    await spare.reached()
+    world.bucket.write("head", head)
+    await second.db.commit(add={"n": 10})
+    world.bucket.heal()
+    assert (await writing).totals == {"n": 11}
+
+
+@pytest.mark.parametrize("reading", ["sync", "join", "read only"])
+@virtual
+async def test_no_checkout_shows_a_rival_round(world, reading):
+    (saver, rival, reader), head = await in_step(world, "saver", "rival", "reader")
+    await saver.db.put("saved", 1)
+    await swap_and_die(world, head, rival, rival.db.put("unsaved", 1))
+    if reading == "read only":
+        world.bucket.inject("denied", "PUT", client="reader")
+    with pytest.raises(Unavailable, match="two writes"):
+        await (world.start("new") if reading == "join" else reader.db.sync())
+    assert reader.db.position.commit == 1
+
+
+@virtual
+async def test_keys_that_only_read_are_shown_a_killed_writers_round_once_another_reader_has_stored_its_spare(world):
+    (maker, reader, other), head = await in_step(world, "maker", "reader", "other")
+    await swap_and_die(world, head, maker, maker.db.put("k", 1))
+    world.bucket.inject("denied", "PUT", client="reader")
+    with pytest.raises(Unavailable):
+        await reader.db.sync()
+    assert (await other.db.sync()).commit == (await reader.db.sync()).commit == 2
+
+
+@virtual
+async def test_a_reader_on_amazon_asks_for_no_spare(world):
+    [writer], _ = await in_step(world, "writer")
+    world.bucket.is_like_minio = False
+    [reader] = await idle(world, "reader")
+    await writer.db.put("k", 1)
+    before = world.bucket.count("GET", "lineages/", "reader")
+    assert (await reader.db.sync()).commit == 2
+    assert world.bucket.count("GET", "lineages/", "reader") == before
+
+
+def test_a_simulated_store_keeps_its_promises_when_a_stale_swap_makes_head_again():
+    disaster = {"is_like_minio": True, "loses_bucket": True, "holds_a_swap": True}
+    results = [simulate(seed, only=list(records.ACTIVITIES), fault_phase_s=8, **disaster) for seed in range(8)]
+    assert [violation for result in results for violation in result.violations] == []
+    assert any(result.reached["rival stopped"] for result in results)

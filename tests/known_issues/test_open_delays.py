@@ -64,6 +64,8 @@ async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(worl
             waits.append(true_time() - began_at)
 
     world.bucket.profile, world.bucket.is_behind_proxy, waits = "s3", True, []
+    (await world.start("founder")).crash()
+    world.bucket.is_behind_proxy = False  # on other servers readers wait too, and these writers then keep the bound
     nodes = [await world.start(f"far{n}", timeout=120) for n in range(10)]
     world.bucket.distances_s |= {node.name: 1.2 for node in nodes}
     await asyncio.gather(*(node.spawn(write(node)) for node in nodes))

@@ -123,7 +123,7 @@ class Bucket(Protocol):
 
     url: str
     traffic: Traffic
-    server: str  # the `Server` header of its last answer, which only picks the default for a new place
+    server: str  # the `Server` header of its last answer
     capabilities: Capabilities
     is_portable: bool  # a `twin` works on another thread or, once pickled, in another process
     traits: "TraitSource"

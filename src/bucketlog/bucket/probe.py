@@ -25,9 +25,14 @@ _CLEANUP_TIMEOUT_S = 3.0
 _EXACT_SERVERS = "AmazonS3", "bucketlog-lab"  # they never accept two swaps of one version
 
 
+def may_swap_twice(bucket: Bucket) -> bool:
+    """Unless its last answer named a server that never does."""
+    return bucket.server not in _EXACT_SERVERS
+
+
 def waits_by_default(bucket: Bucket) -> bool:
     """Whether a store that is put there waits for its spares. Ask only then, since a proxy may rename a server."""
-    return bucket.server not in _EXACT_SERVERS
+    return may_swap_twice(bucket)
 
 
 def waits_after_moving(old: Bucket, new: Bucket, waited: bool) -> bool:

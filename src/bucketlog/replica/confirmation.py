@@ -12,23 +12,31 @@ enough. If so, it also takes three facts:
 
 With the first two it is *secured*, and may be built on. So a round that has a successor is confirmed: its spare was
 stored while `head` could still be swapped.
+
+Where the server may accept two swaps, a round needs the first fact before it enters a copy, so no read shows a rival.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
+from pathlib import Path
 from typing import TypeVar
 
 from bucketlog.bucket.client import Action, BucketClient, logger
 from bucketlog.bucket.interface import Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.local.copy import CopyStatus
+from bucketlog.places.whereabouts import original_of, recall_whereabouts
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
+from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice
-from bucketlog.replica.replica import Replica
+from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
 from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
@@ -37,6 +45,7 @@ from bucketlog.tasks import stop
 T = TypeVar("T")
 
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
+_READERS_PATIENCE_S = 0.5  # longer, since readers are many
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
@@ -45,11 +54,14 @@ class Unconfirmed(Unavailable):
 
 
 class Confirmer:
-    def __init__(self, client: BucketClient, replica: Replica, whole_head: Callable[[], Awaitable[Head]]) -> None:
+    def __init__(
+        self, client: BucketClient, replica: Replica, folder: Path, whole_head: Callable[[], Awaitable[Head]]
+    ) -> None:
         self._client = client
         self._replica = replica
         self._whole_head = whole_head
-        self._secured = self._confirmed = b""  # the chains of the last rounds that were
+        self._folder = folder
+        self._spared = self._secured = self._confirmed = b""  # the chains of the last rounds that were
 
     def must_wait_for(self, frame: Frame) -> bool:
         return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= self._replica.known.round
@@ -79,6 +91,30 @@ class Confirmer:
         if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
 
+    async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None, is_writing: bool) -> None:
+        """For a reply that is about to be applied. A writer reads the anchor now too, which saves it a round trip."""
+        client, head = self._client, found.head
+        frames = head.frames if head and found.step is Step.RESTORE else found.frames
+        if not (frames and (frame := frames[-1]).waits_for_spare and may_swap_twice(client.bucket)):
+            return
+        if head:
+            if head.format != FORMAT_VERSION or head.recovered_end:  # a recovery's numbers are its own
+                return
+            home, lineage_before = head.index.home, parent_lineage(head, frame)
+        elif held:
+            home = known.home_for(client.bucket) if (known := recall_whereabouts(self._folder)) else None
+            lineage_before = frames[-2].lineage if len(frames) > 1 else held.position.lineage
+        if home and not home.is_live_at(client.bucket.url):  # a copy takes no swaps
+            return
+        may_store = not original_of(client.bucket, home, self._folder)
+        makers_until = client.env.now() + _READERS_PATIENCE_S
+        async with AsyncExitStack() as checks:
+            anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES)) if is_writing else None
+            checks.push_async_callback(stop, anchor)
+            await self._require_spare(frame, lineage_before, etag, checks, makers_until, may_store=may_store)
+            if anchor and isinstance(await anchor, Fetched) and frame.chain == self._spared:
+                self._secured = frame.chain
+
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
         async with AsyncExitStack() as checks:
             await self._secure(frame, lineage_before, etag, is_own, checks)
@@ -96,16 +132,10 @@ class Confirmer:
             return
         if frame.is_reset and not is_own:
             await self._settle_recovery(frame)
-        client, key = self._client, names.spare(lineage_before, frame.round, frame.previous)
+        client, makers_until = self._client, self._replica.known.advanced_at + _MAKERS_TIME_S
         anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES))
         try:
-            if notice := await _answered(self._claim_spare(key, frame, is_own, checks)):
-                await self._stop_store(frame, etag, is_own, notice)
-                raise Unavailable(
-                    f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
-                    "put back, so `head` may lack saved writes",
-                    advice="Run `bucketlog recover`, which finds them.",
-                )
+            await self._require_spare(frame, lineage_before, etag, checks, makers_until, is_own=is_own)
             if isinstance(await anchor, Unknown) and await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
@@ -114,6 +144,34 @@ class Confirmer:
         finally:
             await stop(anchor)
         self._secured = frame.chain
+
+    async def _require_spare(
+        self,
+        frame: Frame,
+        lineage_before: bytes,
+        etag: str,
+        checks: AsyncExitStack,
+        makers_until: float,
+        *,
+        is_own: bool = False,
+        may_store: bool = True,
+    ) -> None:
+        """Unless it `may_store`, a missing spare passes: the place may be a clone, where none will ever come."""
+        if frame.chain == self._spared:
+            return
+        key = names.spare(lineage_before, frame.round, frame.previous)
+        if other := await _answered(self._claim_spare(key, frame, is_own, checks, makers_until, may_store)):
+            is_round = not is_end_mark(other)
+            notice = stop_notice(frame.round, f"({frame.chain.hex()}) had a rival") if is_round else other
+            if may_store and await self._stop_store(frame, etag, is_own, notice) and is_own and is_round:
+                raise Unconfirmed(f"The log has gone on without round {frame.round}")
+            raise RivalRound(
+                f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
+                "put back, so `head` may lack saved writes",
+                advice="Run `bucketlog recover`, which finds them.",
+            )
+        if may_store:
+            self._spared = frame.chain
 
     async def _settle_recovery(self, frame: Frame) -> None:
         """Before its round has a spare, which would tell a later recovery that the store went on from it."""
@@ -127,14 +185,16 @@ class Confirmer:
                 advice="Run `bucketlog recover`, which finds it.",
             )
 
-    async def _claim_spare(self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack) -> bytes | None:
-        """None once it is the round's. Otherwise, what `head` should be instead."""
+    async def _claim_spare(
+        self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack, makers_until: float, may_store: bool
+    ) -> bytes:
+        """Empty once it is the round's. Otherwise, the other round or the end mark that has its name."""
         client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
-        makers_until = self._replica.known.advanced_at + _MAKERS_TIME_S
+        gap_s = _LOOK_GAP_S
 
         async def attempt() -> bool | Unknown:
             """False if the spare seems to be another round's."""
-            nonlocal is_absent
+            nonlocal is_absent, gap_s
             if not is_absent:
                 if not isinstance(found := await client.get_start(key, _START_BYTES), Unknown):
                     return frame.chain in found.body
@@ -144,8 +204,11 @@ class Confirmer:
                 if not found.may_be_missing and await is_spare_listed(client, key, store_id, frame):
                     return True
                 if found.may_be_missing and client.env.now() < makers_until:  # or a whole crowd would store it
-                    await asyncio.sleep(_LOOK_GAP_S)
+                    await asyncio.sleep(gap_s)
+                    gap_s *= 1.5
                     return await attempt()
+                if not may_store:
+                    return found.may_be_missing or found
             if isinstance(stored := await spares.put(key, [frame]), Stored):
                 check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
                 checks.push_async_callback(stop, check)
@@ -155,13 +218,10 @@ class Confirmer:
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
 
         is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-        found = b"" if is_ours else await read_rival(client, key, store_id, frame)
-        if not found or is_end_mark(found):
-            return found or None
-        return stop_notice(frame.round, f"({frame.chain.hex()}) had a rival")
+        return b"" if is_ours else await read_rival(client, key, store_id, frame)
 
-    async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> None:
-        """Readers would take that `head` for the log."""
+    async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> bool:
+        """Older releases would take that `head` for the log. True if it has already been replaced."""
         client = self._client
         logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
         with suppress(Unavailable):  # the next writer tries again
@@ -169,9 +229,10 @@ class Confirmer:
                 key = names.new_object("heads", frame.position(self._replica.store_id), client.env.random)
                 found = await client.until_answered(Action.READ, "read head", lambda: client.get(names.HEAD))
                 if found.etag != etag:
-                    return
+                    return True
                 await client.create(key, found.body)
-            await client.swap(names.HEAD, notice, etag)
+            return await client.swap(names.HEAD, notice, etag) is not None
+        return False
 
     async def _is_emptied(self) -> bool:
         return await is_emptied(self._client, self._replica.known.head or await self._current_head())

@@ -32,7 +32,10 @@ class Log:
         self._local = local
         self.replica = Replica(client, local, store_id)
         self.poller = Poller(self.replica, local, client, interval_s)
-        self.confirmer = Confirmer(client, self.replica, self.whole_head)
+        self.confirmer = Confirmer(client, self.replica, local.folder, self.whole_head)
+        self.replica.before_showing = lambda found, etag, held: self.confirmer.before_showing(
+            found, etag, held, self.poller.awaits_verdicts
+        )
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 

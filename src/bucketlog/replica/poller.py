@@ -102,6 +102,10 @@ class Poller:
         return self._is_read or sum(self._watchers.values()) > self._watchers[Interest.VERDICTS]
 
     @property
+    def awaits_verdicts(self) -> bool:
+        return self._watchers[Interest.VERDICTS] > 0
+
+    @property
     def _is_read(self) -> bool:
         return self._env.now() - self._read_at < self._env.tuning.idle_after_s
 

@@ -41,8 +41,14 @@ _REMEMBERED_ROUNDS = 32
 ConfirmSwap = Callable[[Head, str, Moment], Awaitable[None]]
 
 
+class RivalRound(Unavailable):
+    """Another round has the spare that the last one in `head` needs, so waiting will not help."""
+
+
 class Replica:
     """Applies what this process's requests for `head` bring, and what the machine's other processes have heard."""
+
+    before_showing: Callable[[Finding, str, CopyStatus | None], Awaitable[None]]  # which its `Log` sets
 
     def __init__(self, client: BucketClient, local: LocalCopy, store_id: bytes) -> None:
         self._client = client
@@ -89,6 +95,8 @@ class Replica:
             elif answer is None:
                 async with self._reading_whole:  # so that only one catches up
                     answer = await self._read_whole()
+        except RivalRound:
+            raise
         except Unavailable:
             return False
         except OSError as error:  # a thread or a module may have found no spare descriptor
@@ -236,6 +244,7 @@ class Replica:
     async def _take(self, answer: Answer, held: CopyStatus | None) -> None:
         sent, etag, found = answer
         if found:
+            await self.before_showing(found, etag, held)
             await self._apply(found, held, confirmation := Confirmation.of(found.header, etag, sent.at, sent.wall))
             self._see(found, etag)
             self._confirm(sent, confirmation, found.frames)

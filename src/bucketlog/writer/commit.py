@@ -20,7 +20,6 @@ from bucketlog.errors import (
     Unavailable,
 )
 from bucketlog.local.copy import LocalCopy
-from bucketlog.places.aliases import ProbeDenied
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
@@ -135,9 +134,7 @@ class Committer:
 
     async def _confirm_newest(self, head: Head) -> None:
         """Its maker may have been cut off first. Whoever may not write needs another to have stored its spare."""
-        if head.format == FORMAT_VERSION and head.frames and self._log.confirmer.must_wait_for(head.frames[-1]):
-            with suppress(ProbeDenied):
-                await self._replica.residence.examine(head.index)
+        if head.format == FORMAT_VERSION:
             await self._log.confirmer.confirm_last(head)
 
     async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:

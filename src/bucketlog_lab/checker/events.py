@@ -209,6 +209,7 @@ class BucketLost(_Event):
     """The bucket lost `head` or was rolled back. The next recovery must keep at least commit `keeps`."""
 
     keeps: int = 0
+    keeps_saved: bool = False  # and every write or grant that is called saved, since the bucket has another copy
 
 
 class Calm(_Event):

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from bucketlog_lab.checker.events import BucketLost, Logged, Reply, Sent
+from bucketlog_lab.checker.events import BucketLost, Logged, Reply, Sent, Started
 from bucketlog_lab.checker.history import History
 from bucketlog_lab.checker.model import Model
 
@@ -104,8 +104,12 @@ def _check_recoveries(history: History) -> None:
     for entry in history.all(Logged):
         if entry.recovered_from is None or history.log[entry.commit] is not entry:
             continue
-        losses = [loss.keeps for loss in history.all(BucketLost) if previous_at <= loss.at <= entry.at]
-        must_keep = max(losses) if losses else max((n for n in history.log if n < entry.commit), default=0)
+        losses = [loss for loss in history.all(BucketLost) if previous_at <= loss.at <= entry.at]
+        owed = [loss.keeps for loss in losses] or list(history.log)
+        if losses and all(loss.keeps_saved for loss in losses):
+            owed += [reply.commit for reply in history.all(Reply) if reply.status == "saved"]
+            owed += [started.generation for started in history.all(Started)]
+        must_keep = max((commit for commit in owed if commit < entry.commit), default=0)
         if entry.recovered_from < must_keep:
             history.fail("saved write lost", f"{entry} should have kept commit {must_keep}")
         if entry.commit <= history.reported_before(entry.at):

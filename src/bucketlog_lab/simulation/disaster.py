@@ -1,6 +1,7 @@
 """The bucket loses `head` or is rolled back, and an operator recovers it from some checkout's disk."""
 
 import asyncio
+from contextlib import suppress
 from random import Random
 
 from bucketlog.api.opening import recover_async
@@ -12,7 +13,10 @@ from bucketlog_lab.simulation.client import Stage
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member, ends
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.plan import Plan
+from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import Node
+
+_LONGEST_HOLD_S = 10.0
 
 
 async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
@@ -31,6 +35,9 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
         return
     # A rollback that no checkout in hand is ahead of cannot be told from a healthy bucket.
     is_rolled_back = rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps
+    stale_swap = await _hold_a_swap_until_stale(stage) if plan.holds_a_swap else None
+    is_rolled_back &= not stale_swap
+    has_second_copies = bucket.is_versioned or HeadBytes(bucket.objects[names.HEAD].body).whole().index.waits_for_spares
     if is_rolled_back:
         stage.note("the bucket is rolled back")
         bucket.objects = backup
@@ -41,16 +48,29 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
         stage.note("the bucket loses head")
         del bucket.objects[names.HEAD]
     stage.is_bucket_lost = stage.was_bucket_lost = True
-    stage.events.append(BucketLost(at=true_time(), keeps=keeps))
+    stage.events.append(BucketLost(at=true_time(), keeps=keeps, keeps_saved=has_second_copies and not is_rolled_back))
     lost_at = true_time()
+    if stale_swap:
+        bucket.heal(stale_swap)
     await asyncio.sleep(rng.uniform(0, 5))
     while stage.is_bucket_lost:  # until the witness sees the new head
         node = operator.machine.new_node()
         # An upload that lands after a rollback may hold commits to which nothing leads any more. So may a rival round.
-        discard = is_rolled_back or bool(stage.reached["rival stopped"])
+        discard = is_rolled_back or bool(stage.reached["rival made"])
         await ends(node, node.spawn(_recover(fleet, operator, node, discard=discard)))
         await asyncio.sleep(1)
     stage.events.append(Troubled(began=lost_at, at=true_time()))
+
+
+async def _hold_a_swap_until_stale(stage: Stage) -> Fault:
+    bucket, give_up_at = stage.world.bucket, true_time() + _LONGEST_HOLD_S
+    swap = bucket.inject("hold", "PUT", names.HEAD, count=1)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(swap.reached(), _LONGEST_HOLD_S)
+    round = stage.round
+    while stage.round == round and true_time() < give_up_at:
+        await asyncio.sleep(0.01)
+    return swap
 
 
 async def _recover(fleet: Fleet, operator: Member, node: Node, *, discard: bool) -> None:

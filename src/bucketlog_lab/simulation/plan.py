@@ -115,7 +115,8 @@ class Plan:
     relocates: bool = False  # the store is backed up and moved
     waits_for_spares: bool = False
     is_versioned: bool = False
-    is_like_minio: bool = False  # a seed fails if a rival round is read, or rightly wins
+    is_like_minio: bool = False
+    holds_a_swap: bool = False  # until `head` is lost, which makes a rival round on such a server
     errands: int = 8  # of the operator who does that, roughly
     timeouts_s: Sequence[float] = (2.0, 5.0, 10.0, 30.0)  # each process draws one
     stalenesses_s: Sequence[float | None] = (0, 0, 2.0, 5.0, None)

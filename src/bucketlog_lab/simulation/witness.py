@@ -39,7 +39,8 @@ class Witness:
         self._backed_up: dict[str, set[str]] = {}  # what each backup needs
         self._forwards: dict[str, Forward | None] = {}  # the last at each place, until it opens again
         self._head: Head | None = None
-        self._has_rival = False  # `head` holds a second round of one number, which only MinIO accepts
+        self._head_before: Head | None = None
+        self._rival: Head | None = None  # with a second round of one number, which only MinIO accepts
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
@@ -59,12 +60,12 @@ class Witness:
             self._stage.reached[f"written: {_folder(key)}"] += 1
             if key.startswith("output/") and SECRET.encode() in body:
                 self._stage.fail("secret shared", f"{key} holds the value of a secret variable")
-            return
-        if not self._is_next_head(place, body):
-            return
-        before, head = self._head, HeadBytes(body).whole()
-        if self._is_rival(head):
-            return
+            self._log_rival_if_it_wins(place, key, body)
+        elif self._is_next_head(place, body) and not self._is_rival(head := HeadBytes(body).whole()):
+            self._log_round(place, head)
+
+    def _log_round(self, place: VirtualBucket, head: Head) -> None:
+        before = self._head_before = self._head
         self._head, self._stage.round = head, head.position.round
         self._stage.is_turn = bool(head.combining.guest)
         if before is None:
@@ -92,10 +93,20 @@ class Witness:
         is_rival = bool(
             self._bucket.is_like_minio and stage.is_bucket_lost and last and head.position.round <= last.position.round
         )
-        if self._has_rival and not _is_recovery(head.encode()):
+        if self._rival and not _is_recovery(head.encode()):
             stage.fail("built on a rival", f"round {head.position.round} follows a round that had lost")
-        self._has_rival = is_rival
+        self._rival = head if is_rival else None
+        stage.reached.update(["rival made"] * is_rival)
         return is_rival
+
+    def _log_rival_if_it_wins(self, place: VirtualBucket, key: str, body: bytes) -> None:
+        """The round that stores the spare is the log's, even if its swap came second."""
+        rival, before, events = self._rival, self._head_before, self._stage.events
+        if rival and before and key == names.spare_after(before.position) and rival.position.chain in body:
+            self._stage.reached["rival won"] += 1
+            events[:] = [it for it in events if not (isinstance(it, Logged) and it.commit > before.position.commit)]
+            self._head, self._rival = before, None
+            self._log_round(place, rival)
 
     def _is_next_head(self, place: VirtualBucket, body: bytes) -> bool:
         """False for a backup's and a closed place's. At most one place may take rounds."""
@@ -110,7 +121,7 @@ class Witness:
                 stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
         elif body.startswith(RECOVERING_NOTICE) and stage.is_bucket_lost:
             stage.reached["recovery's notice"] += 1
-        elif body.startswith(STOP_NOTICE) and self._has_rival:
+        elif body.startswith(STOP_NOTICE) and self._rival:
             stage.reached["rival stopped"] += 1
         elif kind == Kind.BACKUP and place is not self._bucket:
             self._backed_up[place.url] = set()

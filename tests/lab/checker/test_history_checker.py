@@ -272,6 +272,19 @@ BAD = {
         "saved write lost",
         [*A1_THEN_A2, BucketLost(at=3, keeps=2), logged(99, recovered_from=1)],
     ),
+    "a recovery drops a saved write that has a spare": (
+        "saved write lost",
+        [*A1_THEN_A2, BucketLost(at=3, keeps=1, keeps_saved=True), logged(99, at=5, recovered_from=1)],
+    ),
+    "a write in a rival round is called saved, under a number past the winner's": (
+        "saved write lost",
+        [
+            *A1_THEN_A2,
+            BucketLost(at=3, keeps=2, keeps_saved=True),
+            *saved("x", 3, 4, put={"b": 1}),
+            logged(99, at=6, recovered_from=2),
+        ],
+    ),
     "a watch skips a change": (
         "wrong watch",
         [*A1_THEN_A2, Watched(at=5, prefix="", after=0, through=2, changes=[(2, "a", 2, True)])],

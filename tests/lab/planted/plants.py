@@ -54,11 +54,13 @@ from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.bulletin import Bulletin
+from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
 from bucketlog.resets import recovery
 from bucketlog.resets.head_status import examine
 from bucketlog.resets.reset import Replacement
+from bucketlog.resets.salvage import Salvage
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
@@ -808,3 +810,21 @@ def a_combiner_that_resigns_drops_unsealed_rounds_too(then, head, frame, index, 
     following = then(head, frame, index, combining, tuning)
     has_ended = head.combining.combiner and not combining.combiner
     return replace(following, frames=[frame]) if has_ended else following
+
+
+# The loss of `head`
+
+LOSING_HEAD = {"needs": ["put"], "loses_bucket": True, "is_like_minio": True, "holds_a_swap": True}
+
+
+@plant(Salvage, "_stored_keys", breaks=["saved write lost"], **LOSING_HEAD)
+async def a_recovery_salvages_nothing(stored_keys, salvage):
+    salvage.has_met = lambda bucket, key: True
+    return {}
+
+
+@plant(Confirmer, "confirm_swap", breaks=["saved write lost"], **LOSING_HEAD)
+async def a_rival_round_is_called_saved(confirm_swap, confirmer, head, *args):
+    with suppress(Unavailable):
+        await confirm_swap(confirmer, head, *args)
+    confirmer._confirmed = head.position.chain
