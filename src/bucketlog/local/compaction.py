@@ -34,7 +34,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
-from bucketlog.local.view import Tables, require_digest
+from bucketlog.local.view import Level, Tables, levels_of, require_digest
 from bucketlog.local.workers import Stopped, in_workers, raise_if_stopped, serve, until
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import total_digest
@@ -42,7 +42,8 @@ from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
 from bucketlog.tuning import Tuning
 
 _OVERDUE: Final = 4  # this far past a threshold, whoever holds the lock is taken to be stopped
-_OVERDUE_RUNS: Final = 32
+_OVERDUE_LEVELS: Final = 32
+_MANY_LEVELS: Final = 12  # beyond this, each must be larger than all those after it
 _OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so it can wait longer for its turn
 _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
@@ -115,7 +116,7 @@ class Compactor:
     def move_down(self, may_merge: bool) -> None:
         files = self._files
         self._flush_tail()
-        if may_merge or len(files.consistently(files.tables).runs) >= _OVERDUE_RUNS:
+        if may_merge or len(files.consistently(files.tables).levels) >= _OVERDUE_LEVELS:
             files.consistently(self._compact)
 
     def _move_down_aside(self, may_merge: bool) -> None:
@@ -210,7 +211,7 @@ class Compactor:
 
     def _compact(self, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
-        if not self._fold(state) and (first := _first_to_merge(tables.runs, self._tuning)) is not None:
+        if not self._fold(state) and (first := _first_to_merge(tables.levels, self._tuning)) is not None:
             beneath = Tables(tables.parts, tables.runs[:first])
             table_set, newer = files.new_table_set(), tables.runs[first:]
             build = partial(merged_run, table_set, beneath, newer, files.closed)
@@ -276,7 +277,7 @@ def run_of(table_set: TableSet, rounds: Rounds, digest_before: bytes, beneath: T
 
 
 def merged_run(table_set: TableSet, beneath: Tables, runs: Sequence[Table], stop: threading.Event) -> list[Table]:
-    stream = until(stop, merge(run.stream(b"", END) for run in runs))
+    stream = until(stop, merge(level.stream(b"", END) for level in levels_of(runs)))
     return _write(table_set, beneath, stream, sum(run.ref.count for run in runs), total_digest(run.ref for run in runs))
 
 
@@ -318,14 +319,14 @@ def _held_among(tables: Tables, keys: list[bytes]) -> list[bool] | None:
     return list(map(bool, map(found.get, keys)))
 
 
-def _first_to_merge(runs: Sequence[Table], tuning: Tuning) -> int | None:
-    """The oldest run that those after it have outgrown."""
-    newer = sum(run.ref.count for run in runs)
-    for number, run in enumerate(runs):
-        newer -= run.ref.count
-        is_small = 2 * run.ref.count <= tuning.tail_changes
-        if newer >= (_SMALL_MERGE_RATIO if is_small else _MERGE_RATIO) * run.ref.count:
-            return number
+def _first_to_merge(levels: Sequence[Level], tuning: Tuning) -> int | None:
+    """The number of the first run in the oldest level that those after it have outgrown."""
+    newer = sum(level.count for level in levels)
+    for number, level in enumerate(levels):
+        newer -= level.count
+        ratio = _SMALL_MERGE_RATIO if 2 * level.count <= tuning.tail_changes else _MERGE_RATIO
+        if newer >= (1 if len(levels) > _MANY_LEVELS else ratio) * level.count:
+            return sum(len(older.tables) for older in levels[:number])
     return None
 
 

@@ -9,17 +9,15 @@ import errno
 import os
 import struct
 import weakref
-from array import array
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from hashlib import file_digest
 from pathlib import Path
-from typing import Final, Protocol, TypeAlias
+from typing import Final, Protocol
 
-from msgspec import Struct
-from xxhash import xxh3_64_intdigest, xxh3_128, xxh32_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128
 
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.disk import Descriptor, LacksFile, damaged, unusable
@@ -28,30 +26,15 @@ from bucketlog.local.merge import Stream, concatenate, cut
 from bucketlog.protocol.encoding import expand, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes
+from bucketlog.protocol.tables import POINTER, IndexPage, Words
 
 MAGIC: Final = b"BKLG table 1\n"
-POINTER: Final = struct.Struct("<QIQ")  # offset, size, checksum
 BLOCK_BYTES: Final = 32 << 10  # before compression; one larger record gets a block to itself
 
 _MAX_OPEN_FILES: Final = 192
 _BATCH_RECORDS: Final = 1024
 _BATCH_BYTES: Final = 256 << 10
 _PASSES_ALL: Final = b"\xff" * 4
-_KEYS_PER_WORD: Final = 2
-_MASK_SHIFT: Final = 22
-_MASKS: Final = [1 << low | 1 << high | 1 << (13 * low + 7 * high + 5) % 32 for low in range(32) for high in range(32)]
-
-Words: TypeAlias = "memoryview[int]"
-
-
-class IndexPage(Struct, array_like=True, gc=False):
-    last_keys: list[bytes]  # of each child
-    pointers: bytes
-    filter: bytes = b""  # in the root of a run: a pointer to its Bloom filter
-
-    def __post_init__(self) -> None:
-        if len(self.pointers) != len(self.last_keys) * POINTER.size:
-            raise ValueError("columns differ in length")
 
 
 def has_checksum(path: Path, ref: PartRef) -> bool:
@@ -79,6 +62,10 @@ class Table:
     @property
     def path(self) -> Path:
         return self._holder.path_of(self.ref)
+
+    def listed_as(self, ref: PartRef) -> "Table":
+        """The same file, under a reference with another digest or version."""
+        return Table(self._holder, ref)
 
     def failure(self, error: OSError) -> Error:
         if error.errno in (errno.ENOENT, errno.EIO, errno.EISDIR):
@@ -200,22 +187,3 @@ class Kept:
     def __init__(self) -> None:
         self.page = lru_cache(1024)(Table.page)
         self.small_block = lru_cache(512)(Table.small_block)
-
-
-class FilterBuilder:
-    """A Bloom filter, which spares a `get` the runs that lack its key. Each key sets three bits of one 32-bit word."""
-
-    def __init__(self, most_keys: int) -> None:
-        self.words = array("I", bytes(4 * (most_keys // _KEYS_PER_WORD + 1)))
-
-    def add(self, keys: Iterable[bytes]) -> None:
-        words, size = self.words, len(self.words)
-        for hash in map(xxh32_intdigest, keys):
-            words[hash % size] |= _MASKS[hash >> _MASK_SHIFT]
-
-
-def passing(filters: Iterable[Words], key: bytes) -> list[int]:
-    """The numbers of the filters that may have been given this key."""
-    hash = xxh32_intdigest(key)
-    mask = _MASKS[hash >> _MASK_SHIFT]
-    return [number for number, words in enumerate(filters) if words[hash % len(words)] & mask == mask]

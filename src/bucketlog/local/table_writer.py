@@ -1,22 +1,23 @@
 """Writes sorted streams as tables. The same records always give the same bytes."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, compress, islice
-from operator import lt, not_
+from operator import add, lt, mul, not_
 from typing import Final, cast
 
 from msgspec import Struct
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest, xxh3_128
+from xxhash import xxh3_64_intdigest, xxh3_128, xxh3_128_intdigest
 from zstandard import ZstdCompressor
 
 from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import Stream, concatenate, cut
-from bucketlog.local.table import BLOCK_BYTES, MAGIC, POINTER, FilterBuilder, IndexPage, Table
+from bucketlog.local.table import BLOCK_BYTES, MAGIC, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes, content_hash, digest_bytes, record_hash
+from bucketlog.protocol.records import Changes, digest_bytes
+from bucketlog.protocol.tables import POINTER, FilterBuilder, IndexPage
 
 _PART_BYTES: Final = 24 << 20  # before compression
 _BUFFER_BYTES: Final = 1 << 20
@@ -31,11 +32,39 @@ class _Block(Struct, gc=False):
     expanded_bytes: int
     digest: int = 0
     imported: int = 0
+    keys: list[bytes] = []  # for a filter
+
+
+_Describe = Callable[[_Block, Changes], None]
+
+
+def _content_hashes(keys: list[bytes], values: Iterable[bytes | None]) -> Iterator[int]:
+    """As `content_hash` of each, with no Python step for a record."""
+    return map(xxh3_128_intdigest, map(add, keys, values), map(len, keys))
 
 
 def records_digest(batch: Changes) -> int:
-    """For a batch without deletions."""
-    return sum(map(record_hash, batch.keys, cast(list[bytes], batch.values), batch.versions))
+    """The sum of `record_hash`, for a batch without deletions."""
+    hashes, versions = list(_content_hashes(batch.keys, batch.values)), batch.versions
+    if versions and versions.count(versions[0]) == len(versions):
+        return sum(hashes) * (2 * versions[0] + 1)
+    return sum(hashes) + 2 * sum(map(mul, hashes, versions))
+
+
+def _imported_digest(records: Changes) -> int:
+    if all(records.versions):
+        return 0
+    unnumbered = list(map(not_, records.versions))
+    return sum(_content_hashes(list(compress(records.keys, unnumbered)), compress(records.values, unnumbered)))
+
+
+def _describe_in_part(block: _Block, records: Changes) -> None:
+    block.imported = _imported_digest(records)
+    block.digest = records_digest(records) if any(records.versions) else block.imported
+
+
+def _describe_in_layer(block: _Block, records: Changes) -> None:
+    block.imported, block.keys = _imported_digest(records), records.keys
 
 
 def _in_order(stream: Stream) -> Stream:
@@ -48,33 +77,29 @@ def _in_order(stream: Stream) -> Stream:
         yield batch
 
 
-def _blocks(stream: Stream, block_records: int, hashed: bool) -> Iterator[_Block]:
+def _blocks(stream: Stream, block_records: int, describe: _Describe | None) -> Iterator[_Block]:
     left, compressor = Changes(), ZstdCompressor(level=_ZSTD_LEVEL)
     for batch in _in_order(stream):
         held = concatenate((left, batch)) if left.keys else batch
         whole = len(held.keys) - len(held.keys) % block_records
         for at in range(0, whole, block_records):
-            yield from _encode(cut(held, at, at + block_records), compressor, hashed)
+            yield from _encode(cut(held, at, at + block_records), compressor, describe)
         left = cut(held, whole, None)
     if left.keys:
-        yield from _encode(left, compressor, hashed)
+        yield from _encode(left, compressor, describe)
 
 
-def _encode(records: Changes, compressor: ZstdCompressor, hashed: bool) -> Iterator[_Block]:
+def _encode(records: Changes, compressor: ZstdCompressor, describe: _Describe | None) -> Iterator[_Block]:
     keys, packed = records.keys, pack(records)
     if len(packed) > BLOCK_BYTES and len(keys) > 1:
         del packed
-        yield from _encode(cut(records, 0, len(keys) // 2), compressor, hashed)
-        yield from _encode(cut(records, len(keys) // 2, None), compressor, hashed)
+        yield from _encode(cut(records, 0, len(keys) // 2), compressor, describe)
+        yield from _encode(cut(records, len(keys) // 2, None), compressor, describe)
         return
     # Copied, because zstandard's result keeps a buffer of the uncompressed size.
     block = _Block(bytes(memoryview(compressor.compress(packed))), keys[0], keys[-1], len(keys), len(packed))
-    if hashed:
-        if not all(records.versions):
-            unnumbered = list(map(not_, records.versions))
-            values = cast(list[bytes], records.values)
-            block.imported = sum(map(content_hash, compress(keys, unnumbered), compress(values, unnumbered)))
-        block.digest = records_digest(records) if any(records.versions) else block.imported
+    if describe:
+        describe(block, records)
     yield block
 
 
@@ -146,28 +171,50 @@ def write_run(table_set: TableSet, stream: Stream, *, filter_for: int = 0, diges
             filter.add(batch.keys)
             yield batch
 
-    blocks = _blocks(filtered() if filter_for else stream, table_set.env.tuning.block_records, hashed=False)
+    blocks = _blocks(filtered() if filter_for else stream, table_set.env.tuning.block_records, None)
     ref = _write(table_set, blocks, filter if filter_for else None)
     return Table(table_set, replace(ref, digest=digest)) if ref else None
 
 
+def write_layer(table_set: TableSet, stream: Stream, digest: bytes = bytes(16)) -> list[Table]:
+    """A run that is cut by key range as parts are, with a filter in each table. The first has all of `digest`."""
+    refs = []
+    for blocks in _cut(table_set, stream, _describe_in_layer):
+        filter = FilterBuilder(sum(block.count for block in blocks))
+        filter.add(chain.from_iterable(block.keys for block in blocks))
+        refs.append(cast(PartRef, _write(table_set, blocks, filter)))
+    return moving_digest([Table(table_set, ref) for ref in refs], int.from_bytes(digest))
+
+
+def moving_digest(layer: Sequence[Table], by: int) -> list[Table]:
+    """The same tables, saying that together they move the digest by that much more."""
+    return [
+        table.listed_as(replace(table.ref, digest=digest_bytes(int.from_bytes(table.ref.digest) + by)))
+        for table in layer[:1]
+    ] + list(layer[1:])
+
+
 def write_parts(table_set: TableSet, stream: Stream) -> list[PartRef]:
-    """Parts for a stream without deletions. The last may be half again as large, so that none is left tiny."""
+    """Parts for a stream without deletions."""
+    return [cast(PartRef, _write(table_set, blocks)) for blocks in _cut(table_set, stream, _describe_in_part)]
+
+
+def _cut(table_set: TableSet, stream: Stream, describe: _Describe) -> Iterator[list[_Block]]:
+    """The blocks of one table after another. The last may be half again as large, so that none is left tiny."""
     tuning = table_set.env.tuning
-    refs: list[PartRef | None] = []
     pending: list[_Block] = []
     fullness = 0.0
 
     def share(block: _Block) -> float:
         return max(block.count / tuning.part_records, block.expanded_bytes / _PART_BYTES)
 
-    for block in _blocks(stream, tuning.block_records, hashed=True):
+    for block in _blocks(stream, tuning.block_records, describe):
         pending.append(block)
         fullness += share(block)
         if fullness > 1.5:
             length = max(1, int(len(pending) / fullness))
-            refs.append(_write(table_set, pending[:length]))
+            yield pending[:length]
             del pending[:length]
             fullness = sum(map(share, pending))
-    refs.append(_write(table_set, pending))
-    return [ref for ref in refs if ref]
+    if pending:
+        yield pending

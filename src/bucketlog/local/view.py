@@ -2,18 +2,18 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, starmap
+from itertools import chain, pairwise, starmap
 from typing import cast
 
 from bucketlog.local.disk import damaged
-from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
 from bucketlog.local.state import CopyStatus
-from bucketlog.local.table import Kept, Table, Words, passing
+from bucketlog.local.table import Kept, Table
 from bucketlog.local.table_writer import records_digest
 from bucketlog.local.tail import AnyLayer
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.records import END, Changes, Entry, Row, digest_bytes, record_hash
+from bucketlog.protocol.tables import passing
 
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
 
@@ -21,13 +21,40 @@ _LONG_FRONT = 256
 _MOST_FRONTS = 1024
 
 
+class Level:
+    """Tables in key order that do not overlap: the parts, a run, or the pieces of a snapshot's layer."""
+
+    def __init__(self, tables: Sequence[Table]) -> None:
+        self.tables = tables
+        self._firsts = [table.ref.first for table in tables]
+
+    @property
+    def count(self) -> int:
+        return sum(table.ref.count for table in self.tables)
+
+    def table_for(self, key: bytes) -> Table | None:
+        at = bisect_right(self._firsts, key)
+        return table if at and key <= (table := self.tables[at - 1]).ref.last else None
+
+    def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
+        tables = self.tables[max(bisect_right(self._firsts, start) - 1, 0) : bisect_left(self._firsts, end)]
+        return chain.from_iterable(each.stream(start, end, reverse) for each in (tables[::-1] if reverse else tables))
+
+
+def levels_of(runs: Sequence[Table]) -> list[Level]:
+    """Oldest first. Neighbours whose keys follow one another hide nothing of each other, so they are read as one."""
+    starts = [at for at, run in enumerate(runs) if not at or run.ref.first <= runs[at - 1].ref.last]
+    return [Level(runs[start:end]) for start, end in pairwise([*starts, len(runs)])]
+
+
 class Tables:
-    """Parts in key order, under runs from oldest to newest."""
+    """Parts in key order, under runs from oldest to newest. A layer's tables are consecutive runs, in key order."""
 
     def __init__(self, parts: Sequence[Table], runs: Sequence[Table] = ()) -> None:
         self.parts = parts
         self.runs = runs
-        self._firsts = [part.ref.first for part in parts]
+        self._base = Level(parts)
+        self.levels = levels_of(runs)
         self._kept = Kept()
         self._fronts: dict[tuple[bytes, bytes, bool], tuple[bytes, bytes]] = {}  # ranges, less their deleted fronts
 
@@ -39,16 +66,13 @@ class Tables:
     def size(self) -> int:
         return sum(table.ref.size for table in (*self.parts, *self.runs))
 
-    @lazy
-    def _filters(self) -> list[Words]:
-        return [run.filter for run in self.runs]
-
     def _candidates(self, key: bytes) -> Iterator[Table]:
         """The tables that may hold the key, newest first."""
-        for number in reversed(passing(self._filters, key)):
-            yield self.runs[number]
-        if at := bisect_right(self._firsts, key):
-            yield self.parts[at - 1]
+        if runs := [run for level in self.levels if (run := level.table_for(key))]:
+            for number in reversed(passing([run.filter for run in runs], key)):
+                yield runs[number]
+        if part := self._base.table_for(key):
+            yield part
 
     def get(self, key: bytes, last_blocks: dict[Table, Changes] | None = None) -> Entry | None:
         """With `last_blocks`, a series of nearby keys decodes each block once."""
@@ -67,9 +91,7 @@ class Tables:
 
     def streams(self, start: bytes, end: bytes, reverse: bool = False) -> list[Stream]:
         """Oldest first."""
-        parts = self.parts[max(bisect_right(self._firsts, start) - 1, 0) : bisect_left(self._firsts, end)]
-        in_order = (part.stream(start, end, reverse) for part in (reversed(parts) if reverse else parts))
-        return [chain.from_iterable(in_order), *(run.stream(start, end, reverse) for run in self.runs)]
+        return [level.stream(start, end, reverse) for level in (self._base, *self.levels)]
 
     def stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
         """It may leave deletions out. Only the first scan passes a long front of them, such as a queue leaves."""
