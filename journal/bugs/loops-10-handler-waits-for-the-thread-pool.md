@@ -9,7 +9,9 @@ Showed: The handler's blocking write never returned, whatever its timeout, nor d
 Cause: The loop held the pool's lock while it waited for a new thread to start. The handler ran there, and its write needed
 the pool.
 
-Fix: The caller only starts a thread. That thread takes the lock, and either serves or leaves its work in the queue. No
-handler runs on it.
+Fix: The pool has no lock. A caller queues its work, and starts a thread if a place is free. A thread frees its place before
+its last look at the queue, so no work is left behind.
+
+Tried: Starting a thread for every task, and taking the lock only there. A task for a full pool took 211 µs of CPU, against 7.
 
 Test: `test_a_handler_can_write_while_its_loop_is_starting_a_thread`, in `tests/writer/test_stopped_loops.py`.

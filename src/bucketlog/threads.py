@@ -9,6 +9,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from contextvars import ContextVar, copy_context
 from functools import partial
 from types import BuiltinFunctionType
@@ -44,21 +45,23 @@ def start_daemon(name: str, work: Callable[[], object]) -> None:
 
 
 class _Threads:
-    """Each ends when there is no more work."""
+    """Each ends when there is no more work. A signal handler may interrupt `submit` and call it, so it takes no lock."""
 
     def __init__(self) -> None:
         self.forget()
 
     def forget(self) -> None:
-        self._lock = threading.Lock()
         self._waiting: deque[Callable[[], None]] = deque()
-        self._sharing = 0
+        self._free_places = [None] * _MOST_SHARED
         self._unfinished: set[Future[Any]] = set()
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future = Future[T]()
         task = partial(copy_context().run, settle, future, work)
-        self._start(task if isinstance(work, MayStall) else partial(self._serve, task))
+        if isinstance(work, MayStall):
+            self._start(task)
+        else:
+            self._share(task, future)
         self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         return future
@@ -70,21 +73,25 @@ class _Threads:
     def _start(self, work: Callable[[], None]) -> None:
         start_daemon("bucketlog work", work)
 
-    def _serve(self, task: Callable[[], None]) -> None:
-        """Only these threads take the lock. A caller that held it could be interrupted by a handler that needs it."""
-        with self._lock:
-            self._waiting.append(task)
-            if self._sharing == _MOST_SHARED:
-                return
-            self._sharing += 1
-        while True:
-            with self._lock:
-                if not self._waiting:
-                    self._sharing -= 1
-                    return
-                task = self._waiting.popleft()
-            task()
-            del task
+    def _share(self, task: Callable[[], None], future: Future[Any]) -> None:
+        self._waiting.append(task)  # first: a thread frees its place, and then looks again
+        try:
+            if self._free_places:
+                self._start(self._serve)
+        except RuntimeError:
+            if future.cancel():  # otherwise another thread has begun it
+                raise
+
+    def _serve(self) -> None:
+        with suppress(IndexError):  # no place is free
+            while self._waiting:
+                place = self._free_places.pop()
+                try:
+                    with suppress(IndexError):  # no work is left
+                        while True:
+                            self._waiting.popleft()()
+                finally:
+                    self._free_places.append(place)
 
 
 def settle(future: Future[T], work: Callable[[], T]) -> None:
