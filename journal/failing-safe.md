@@ -44,10 +44,28 @@ handed-03 was thought to have no fix, since such a program looks like any other.
 | The session or process group | `setsid` drops it, and a script's unrelated steps share it. Not built. |
 | A resource limit | It survives `env -i`, `setsid`, closed descriptors and adoption, and another process can read it, as a host must for a command that is handed to it. |
 
-Linux has not enforced `RLIMIT_LOCKS` since 2.4.25. A holder sets the soft limit to 2^62 plus its process id and start
-time, which name its file. `sudo` may reset limits, but then it stays as an ancestor. What remains is in the
+Linux has not enforced `RLIMIT_LOCKS` since 2.4.25. A holder sets the soft limit to a huge number with a hash of its
+file's name. `sudo` may reset limits, but then it stays as an ancestor. What remains is in the
 [assumptions](../docs/guarantees.md#what-is-assumed): a program that drops all three traces, one that cannot see the file,
 and systems other than Linux, which have only the variable. A dead holder's file is kept until a machine has 1,000.
+
+## After a loss is forgotten
+
+What a lost block started must stay refused, but a program whose label had gone was known only as the holder's
+([fences-18](bugs/fences-18-orphan-after-a-forgotten-loss.md)). Only the last of these was built.
+
+| Option | Result |
+|---|---|
+| A limit for each block's programs | A limit is the whole process's. Setting it around `os.system` would mark other threads' programs, and setting a child's afterwards races with its `fork`. |
+| The program's start time | An orphan may fork at any later time, and exit. |
+| Never forgetting, for a program with no label | It would stop a daemon that is older than the block, and a pool's workers. |
+| A period's number in the limit | Chosen. It costs one `setrlimit` for each block, and needs no wrapper. |
+
+A period begins with each block and each forgetting. The file keeps the periods from a lost block's start until it was
+forgotten, since its pool work may start programs after its end. They refuse a program with no label, unless both its
+variable and its living ancestors lead to the holder, as a pool's worker's do. Past 200 such ranges the oldest are joined,
+which only refuses more. To make room for the number, the limit holds a hash of the holder's name, so an orphan with no
+other trace lists the two folders once.
 
 ## What it refuses
 

@@ -1,6 +1,6 @@
 # fences-18: a lost block's orphan with no variables can write once the loss is forgotten
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,6 +10,7 @@ After `db.forget_lost_leases()` it was saved. 0.2.3 saved it in both cases.
 Cause: Its only trace is `ulimit -x`, which names the holder and not the block. So it counts as any other descendant, and
 the holder has said that their work has stopped.
 
-Not tried: Giving each block's programs a limit of their own.
+Fix: The limit now also gives the [period](../failing-safe.md#after-a-loss-is-forgotten) in which the program was started,
+and the holder's file keeps the periods of forgotten losses. An orphan that had dropped only `BUCKETLOG_FENCES` had the same bug.
 
-Test: `test_a_lost_blocks_orphan_with_no_variables_stays_refused_once_the_loss_is_forgotten` in `tests/known_issues/test_open_fences.py`.
+Test: `test_a_lost_blocks_orphan_with_no_variables_stays_refused_once_the_loss_is_forgotten` in `tests/leases/test_lasting_losses.py`.

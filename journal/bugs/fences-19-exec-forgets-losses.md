@@ -1,6 +1,6 @@
 # fences-19: a holder that calls `exec` and takes a lease frees its unlabelled programs
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,7 +9,10 @@ refused. Once the new program had taken a lease, it was saved. 0.2.3 saved it in
 
 Cause: A holder's file is named by its process id and start time, which `exec` keeps. The new program's first lease replaces it.
 
-Not tried: Taking over the old file's leases as losses. The new program would have to count them, so that
-`db.forget_lost_leases()` could end them.
+It also numbered its losses from 1 again, so a program that was clear of an old loss passed a new one. And after an `exec`
+inside a block, the new program's own writes were not fenced.
 
-Test: `test_a_lost_blocks_program_stays_refused_once_its_holder_calls_exec_and_takes_a_lease` in `tests/known_issues/test_open_fences.py`.
+Fix: The new program reads the file, and goes on from its losses and their numbers. A lease that was still listed counts as
+lost, since nothing can release it. Earlier losses refuse only descendants: `exec` has ended every thread that had their work.
+
+Test: `test_a_lost_blocks_program_stays_refused_once_its_holder_calls_exec_and_takes_a_lease` in `tests/leases/test_lasting_losses.py`.

@@ -45,7 +45,7 @@ def start_daemon(name: str, work: Callable[[], object]) -> None:
 
 
 class _Threads:
-    """Each ends when there is no more work. A signal handler may interrupt `submit` and call it, so it takes no lock."""
+    """Each ends when there is no more work. A signal handler may interrupt `submit` and call it, so it has no lock."""
 
     def __init__(self) -> None:
         self.forget()
