@@ -1,14 +1,17 @@
 # renewer-05: a blocked loop delays the timeouts of an async runner
 
-State: open
+State: fixed
 
 Found by: a tester, a model. The fix for [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) brought it.
 
 Showed: At a TTL of 4 s, with the loop blocked for 12 s at a time, a job with a timeout of 24 s ran for 73 s. Under 0.2.3 it ran for 25.
 
-Cause: Each step of the wait counts at most a TTL, though only the loop was held up and the job ran on. The fix was kept, since
-a late timeout does less harm than one for an innocent job.
+Cause: Each step of the wait counts at most a TTL, though only the loop was held up and the job ran on.
 
-Not tried: Leaving out only the time for which the GIL was kept, which the runner's pulse shows.
+Fix: A job's timeout goes by a clock that stands a TTL after the last sign that its code could run. For a thread, the sign is that
+another thread has heard of a renewal, which takes the GIL but not the loop. For an async function it is a turn of the loop. A command's
+clock stands only while it is frozen.
 
-Test: `test_a_job_is_timed_out_on_time_though_its_runners_loop_is_blocked_again_and_again`, in `tests/known_issues/test_open_timeouts.py`.
+Cost: As under 0.2.3, a thread or command that itself waits for the blocked loop is charged for that time.
+
+Test: `test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_on` in `tests/cli/test_cli_neighbours_timeouts.py`.

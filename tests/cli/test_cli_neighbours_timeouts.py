@@ -1,4 +1,4 @@
-"""The timeouts of callables that share a runner with one that keeps the GIL."""
+"""The timeouts of jobs that share a runner with code that keeps the GIL or blocks the loop."""
 
 import sys
 
@@ -26,9 +26,55 @@ with bucketlog.open() as db:
     db.work(jobs, ttl=4, concurrency=2, until_idle=True)
     print(db.jobs.show("small").state)
 """
+BLOCKED_RUNNER = """
+import asyncio, os, sys, time
+from bucketlog import JobDefinition, aio
+
+def ended(job):
+    open(job.id, "w").close()
+    time.sleep(2)
+
+def thread(job):
+    open(job.id, "w").close()
+    while not os.path.exists("end"):
+        time.sleep(0.1)
+
+async def held_up(job):
+    open(job.id, "w").close()
+    await is_free.wait()
+
+async def main():
+    functions = {"thread": thread, "ended": ended, "held_up": held_up}
+    jobs = {name: JobDefinition(function=function, timeout=12) for name, function in functions.items()}
+    script = "touch one; until [ -e end ]; do sleep 0.1; done"
+    jobs["command"] = JobDefinition(command=["sh", "-c", script], timeout=12)
+    async with aio.open() as db:
+        await db.jobs.submit(sys.argv[1], "one")
+        working = asyncio.create_task(db.work(jobs, ttl=4))
+        while not os.path.exists("one"):
+            await asyncio.sleep(0.05)
+        time.sleep(16)
+        for _ in range(25):  # turns in which the runner sees what time it is
+            await asyncio.sleep(0.1)
+        is_free.set()
+        open("end", "w").close()
+        print((await db.jobs.wait("one")).attempts[0].outcome, flush=True)
+        os._exit(0)
+
+is_free = asyncio.Event()
+asyncio.run(main())
+"""
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
 def test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_kept_the_gil(cli):
     printed, errors = cli.start(command=[sys.executable, "-c", RUNNER]).communicate(timeout=200)
     assert printed == b"done\n", errors
+
+
+@pytest.mark.parametrize(
+    ("kind", "outcome"), [("thread", b"timeout"), ("command", b"timeout"), ("ended", b"done"), ("held_up", b"done")]
+)
+def test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_on(cli, kind, outcome):
+    printed, errors = cli.start(command=[sys.executable, "-c", BLOCKED_RUNNER, kind]).communicate(timeout=200)
+    assert printed.strip() == outcome, errors

@@ -295,14 +295,15 @@ class LiveAttempt:
     async def _keep_leased(self, tenure: Tenure, running: asyncio.Task[None]) -> None:
         """Returns once the code has ended, or is about to. Only unfrozen time under a lease counts to the timeout."""
         env, warn, left_s = self._checkout.env, self._runner.reporter.warn, self._definition.timeout or math.inf
+        self._note_able_to_run()
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, self._ending.run_clock.time_at(env.now())
             self._note_call(lease, left_s)
-            # A step that takes over a TTL was held up, perhaps by a neighbour that kept the GIL from this job too.
-            longest_s = self._runner.ttl_s if left_s < math.inf else math.inf
-            await _race(lease.lost(), running, timeout_s=min(left_s, longest_s / 2))
+            step_s = min(left_s, self._runner.ttl_s / 2) if left_s < math.inf else math.inf
+            with lease.deadline.listening(self._note_free_gil):
+                await _race(lease.lost(), running, timeout_s=step_s)
             held_until = min(env.now(), lease.deadline.at) if lease.is_lost else env.now()
-            left_s -= min(longest_s, self._ending.run_clock.time_at(held_until) - began_at)
+            left_s -= max(0.0, self._ending.run_clock.time_at(held_until) - began_at)
             if running.done():
                 return
             if left_s <= 0:
@@ -319,9 +320,20 @@ class LiveAttempt:
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
+    def _note_able_to_run(self) -> None:
+        """Unless this is noted again, its clock stands after a TTL: a neighbour may have the GIL, or block its loop."""
+        now = self._checkout.env.now()
+        self._ending.note_thawed(now, now + self._runner.ttl_s)
+
+    def _note_free_gil(self) -> None:
+        """On the thread that hears of a renewal, which a blocked loop does not hold up."""
+        if self._ending.is_thread_running:
+            self._note_able_to_run()
+
     def _note_call(self, lease: HeldLease, left_s: float) -> None:
         job, generation = self._definition, self._custody.claim.first_generation
         if callable(job.function) and not self._stop.is_set():
+            self._note_able_to_run()
             call = Call(self.id, generation, job.timeout or 0, job.retries)
             self._runner.executor.block_watch.note(call, lease.grant.token, left_s)
 

@@ -52,7 +52,8 @@ class Ending(Struct):
     succeeded: bool = False
     result: Any = None  # a `txn` document, not yet checked
     exit_status: int | None = None
-    run_clock: JobClockState = JobClockState()  # it stands while its processes are frozen
+    run_clock: JobClockState = JobClockState()  # it stands while the code is frozen or held up
+    is_thread_running: bool = False  # kept by the thread itself, since the loop may be blocked
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
@@ -198,7 +199,8 @@ class Executor:
                         result = function(job)
                     else:
                         try:
-                            working = in_thread(lambda: self._call_plainly(function, job), on_end := asyncio.Event())
+                            on_end = asyncio.Event()
+                            working = in_thread(lambda: self._call_plainly(function, job, ending), on_end)
                         except RuntimeError as error:
                             unstarted = CannotStart(f"It needs a thread: {error}.")
                             return
@@ -241,12 +243,13 @@ class Executor:
         if tenure.has_ended:
             tenure.check()
 
-    def _call_plainly(self, function: JobFunction, job: RunningJob) -> Any:
-        result = None
+    def _call_plainly(self, function: JobFunction, job: RunningJob, ending: Ending) -> Any:
+        result, ending.is_thread_running = None, True
         try:
             result = function(job)
             return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
         finally:
+            ending.is_thread_running = False
             if self._async_in_threads or not inspect.isawaitable(result):
                 self.block_watch.note_end(job.id)
 
