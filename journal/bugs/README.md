@@ -564,4 +564,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
-| [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | open |
+| [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | fixed |
+| [renewer-06](renewer-06-renewer-starved-in-a-container.md) | in a control group, a runner's jobs starve its renewer | fixed |
