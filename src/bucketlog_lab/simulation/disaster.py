@@ -5,7 +5,7 @@ from contextlib import suppress
 from random import Random
 
 from bucketlog.api.opening import recover_async
-from bucketlog.errors import NotRestored
+from bucketlog.errors import Conflict, NotRestored
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.checker.events import BucketLost, Troubled
@@ -75,6 +75,10 @@ async def _hold_a_swap_until_stale(stage: Stage) -> Fault:
 
 async def _recover(fleet: Fleet, operator: Member, node: Node, *, discard: bool) -> None:
     with fleet.tolerating_errors(operator, node):
-        await recover_async(
-            node.machine.path, discard=discard, environment=node.env, bucket=node.bucket, timeout=CALM_TIMEOUT_S
-        )
+        try:
+            await recover_async(
+                node.machine.path, discard=discard, environment=node.env, bucket=node.bucket, timeout=CALM_TIMEOUT_S
+            )
+        except Conflict:  # it advises a sync, which decides between two rounds whose makers both died
+            async with await node.open(follow=False) as db:
+                await db.sync()
