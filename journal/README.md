@@ -77,6 +77,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **Testing** | | |
 | [The test store](test-store.md) | How it stays fast and right | |
 | [Directory buckets and versions](express-in-the-test-store.md) | How the test store imitates S3 Express One Zone, and what is assumed | |
+| [The Express client](express-client.md) | Sessions that cost a request nothing, and never pass for an answer about an object | |
 | [Promises and their tests](promises-and-tests.md) | Why each holds, and which failures of other systems are retold | |
 | [The simulation](simulation.md) | How faults are searched and judged | |
 | [Chaos runs](chaos.md) | What real processes add | |
