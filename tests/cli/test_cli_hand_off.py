@@ -48,7 +48,7 @@ bucketlog.cli.main()
 """
 STEPS = {
     "before it reads the call": ("handoff.host.is_equal", "after"),
-    "before it has an id": ("cli.guests.parse", "after"),
+    "before it has an id": ("cli.handed_off.parse", "after"),
     "before it tells the id": ("handoff.host.Caller.tell_write_id", "before"),
     "before it sends": ("handoff.host.Caller.tell_write_id", "after"),
     "before it answers": ("handoff.host.Caller.print", "before"),
@@ -185,6 +185,28 @@ def test_a_rewind_that_its_host_had_not_heard_of_refuses_no_write(cli, teammate,
     saved, complaint = caller.communicate(timeout=PATIENCE_S)
     assert caller.returncode == 0, complaint
     assert json.loads(saved)["totals"] == {"n": 5}
+
+
+# It makes the file `told` once it has a lineage from its host.
+TELLS_OF_LINEAGE = """
+from bucketlog.handoff.caller import Call
+def note(call, name, value):
+    vars(call)[name] = value
+    if name == "lineage" and value:
+        open("told", "w").close()
+Call.__setattr__ = note
+"""
+
+
+def test_a_write_that_is_taken_back_passes_no_later_rewind(cli, teammate, store, url):
+    teammate.put("n", 1)
+    host = start_host(cli)
+    caller = held_at_its_swap(cli, store, url, "hold", [*CALLER[:2], PATIENT + TELLS_OF_LINEAGE + CALLER[2]])
+    until((cli.folder / "told").exists)
+    teammate.rewind(0)
+    host.kill()
+    assert b"rewound" in caller.communicate(timeout=PATIENCE_S)[1]
+    assert caller.returncode == 4 and not teammate.get("n").exists
 
 
 @contextmanager

@@ -374,12 +374,13 @@ async def test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind(i
 
         host.spawn(serve())
         await swap.reached()
+        lineage = await checkout_of(host.db).current_lineage()
         host.crash()
         if is_rewound_after:
             await b.db.rewind(0)
         caller = await world.start("a")
         with naming.left_in_doubt(ids[-1]) as write:
-            await checkout_of(caller.db).take_over(write)
+            await checkout_of(caller.db).take_over(write, lineage)
             with suppress(Conflict):
                 await caller.db.put("price", 1)
         assert bool(await caller.db.get("price")) != is_rewound_after

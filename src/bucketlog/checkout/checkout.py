@@ -27,7 +27,7 @@ from bucketlog.protocol.frames import Decision, Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
@@ -108,7 +108,7 @@ class Checkout:
         self._access = WriteAccess(folder, client)
         self._unsettled = UnsettledWrites(folder)
         self._saved_by_host: Decision | None = None
-        self._lineage_of_host: bytes | None = None
+        self._lineage_of_host = b""
         self._is_write_expected = False
         self._is_following = self._is_tended = False
         self._is_closing = False
@@ -218,8 +218,8 @@ class Checkout:
         await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
 
-    async def sync_lineage(self) -> None:
-        await self.while_progressing(self._log.sync_lineage())
+    async def current_lineage(self) -> bytes:
+        return await self.while_progressing(self._log.current_lineage())
 
     def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
@@ -397,7 +397,7 @@ class Checkout:
             self._saved_by_host = None
             return self._noted(await self._committer.adopt(saved, request))
         if lineage := self._lineage_of_host:
-            self._lineage_of_host, request = None, replace(request, lineage=request.lineage or lineage)
+            self._lineage_of_host, request = b"", replace(request, lineage=request.lineage or lineage)
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:
             borrowing_writes[write] = fences
@@ -482,15 +482,15 @@ class Checkout:
         decision = await self._committer.outcome(id, self.timeout_s)
         return decision and self._noted(decision)
 
-    async def take_over(self, write: WriteState) -> None:
-        """Settle what another process sent for this one's next commit. If it was saved, that commit only says so."""
+    async def take_over(self, write: WriteState, lineage: bytes) -> None:
+        """Settle what another process sent for this one's next commit. If it was saved, that commit only says so.
+
+        Otherwise it keeps any `lineage` that the store had after the call, so that it passes no later rewind.
+        """
         self._unsettled.add(write.id)
         write.decide(decision := await self.outcome(write.id))
         self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
-        if not self._saved_by_host:  # it must not pass a rewind by being sent again
-            head, first_round = await self.head(), window_of(write.id).start
-            forks = (it.fork for it in head.index.lineages if it.fork and it.fork.round + 1 >= first_round)
-            self._lineage_of_host = next(forks, head.position).lineage
+        self._lineage_of_host = b"" if self._saved_by_host else lineage
 
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""

@@ -3,7 +3,7 @@
 import asyncio
 from argparse import Namespace
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -13,9 +13,9 @@ from bucketlog.checkout import Checkout, Fence, witnessed_by
 from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
 from bucketlog.cli.parsing import parse
 from bucketlog.cli.session import HOSTS_SHARE, Session
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, Error
 from bucketlog.handoff.host import Caller
-from bucketlog.handoff.line import COMMANDS, WANTS_INPUT
+from bucketlog.handoff.line import COMMANDS, LINEAGE, WANTS_INPUT
 from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.holders_above import descent_of, holders_fences, holders_of
@@ -87,8 +87,13 @@ class _HandedOffDatabase(AsyncDatabase):
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results
             raise _Declined
-        await self._checkout.sync_lineage()  # a caller that takes its write back keeps the lineage that it was sent in
+        self._checkout.in_background(self._tell_lineage())
         return await super().commit(**changes)
+
+    async def _tell_lineage(self) -> None:
+        """A caller that takes its write back must not send it past a later rewind. Nothing else waits for this."""
+        with suppress(Error):
+            self._caller.tell(LINEAGE + await self._checkout.current_lineage())
 
 
 class _HandedOffSession(Session):

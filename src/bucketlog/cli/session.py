@@ -79,7 +79,7 @@ class Session:
         """The command may find nothing to do. A store that only short commands use has nobody else for its upkeep."""
         async with self.open() as db:
             if self._handed_write:
-                await checkout_of(db).take_over(self._handed_write)
+                await checkout_of(db).take_over(self._handed_write, self.call.lineage)
             if not getattr(self.args, "dry_run", False):
                 await checkout_of(db).settle_abandoned_writes()
                 checkout_of(db).expect_a_write()

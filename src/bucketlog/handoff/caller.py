@@ -9,6 +9,7 @@ import time
 from bucketlog.handoff.line import (
     COMMANDS,
     EXIT,
+    LINEAGE,
     MOST_BYTES,
     NOTE,
     OUTPUT,
@@ -29,6 +30,7 @@ class Call:
     def __init__(self) -> None:
         self.input = b""  # what has been taken from standard input
         self.write_id = b""  # under which the host may have sent the write
+        self.lineage = b""  # of the store after the call began, if the host learnt it
         self.signal = 0  # that has come meanwhile
         self.waited_s = 0.0
         self._line: _socket.socket | None = None
@@ -81,6 +83,8 @@ class Call:
                     continue
                 if message.startswith(WRITE_ID):
                     self.write_id = message[1:]
+                elif message.startswith(LINEAGE):
+                    self.lineage = message[1:]
                 elif message.startswith((WANTS_INPUT, OUTPUT, NOTE, EXIT)):
                     answer.append(message)
             self.waited_s += time.monotonic() - began_at

@@ -13,6 +13,7 @@ SILENCE_S = 0.5  # after which a host counts as stopped or busy
 
 # The caller sends one request. Each of the host's messages begins with one of these.
 ALIVE, WANTS_INPUT, WRITE_ID, OUTPUT, NOTE, EXIT = b".", b"<", b"#", b"1", b"2", b"="
+LINEAGE = b"@"  # one that was current after the call
 
 _RIGHTS = b"Uid:", b"Gid:", b"Groups:", b"CapEff:", b"NoNewPrivs:", b"Seccomp"
 _NAMESPACES = "mnt", "net", "user", "uts", "time"

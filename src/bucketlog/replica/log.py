@@ -44,14 +44,12 @@ class Log:
         replica, sent_before = self.replica, self.replica.requests.count
         await self._poll_until(lambda: replica.known.confirmed_by > sent_before, whole=False)
 
-    async def sync_lineage(self) -> None:
-        """Reach a lineage that was current after this call began. Unless that is news, it does not wait for the log."""
+    async def current_lineage(self) -> bytes:
+        """One that was current after this call began. It reads only `head`'s header, unless that fails."""
         reply = await self._client.get_start(names.HEAD, HEADER_ROOM)
         with suppress(Error):
-            current = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header
-            if (known := self.replica.known.header) and known.position.lineage == current.position.lineage:
-                return
-        await self.sync()
+            return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header.position.lineage
+        return (await self.whole_head()).position.lineage
 
     async def whole_head(self) -> Head:
         """Like `sync`, giving all of that head. The copy may have gone further."""
