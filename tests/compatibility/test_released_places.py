@@ -1,4 +1,4 @@
-"""What 067cb2b (0.2.0) and cef008b (0.2.2) left: a store, its backup, an old place, two checkouts and a killed move."""
+"""What releases 0.2.0, 0.2.2 and 0.2.3 left: a store, its backup, an old place, two checkouts and a killed move."""
 
 from functools import partial
 
@@ -13,7 +13,7 @@ from bucketlog.protocol.places import is_end_mark
 from bucketlog_lab.simulation import true_time, virtual
 
 
-@pytest.fixture(params=["067cb2b", "cef008b"])
+@pytest.fixture(params=["067cb2b", "cef008b", "d2eef10"])
 def released(request):
     return partial(released_places, format=request.param)
 
@@ -42,6 +42,7 @@ async def test_the_checkout_is_read_offline(released):
 async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl(released):
     async with released() as (world, _):
         db, runs, began_at = (await world.start("checkout")).db, [], true_time()
+        await db.upgrade(force=True)
         async with db.lease("deploy", wait=None):
             assert true_time() - began_at >= 30
 
@@ -56,6 +57,7 @@ async def test_the_work_of_its_dead_holders_passes_on_after_a_ttl(released):
 async def test_it_takes_writes_upkeep_a_backup_on_the_old_one_and_a_move(released):
     async with released() as (world, expected):
         db = (await world.start("checkout", follow=False)).db
+        await db.upgrade(force=True)
         assert (await db.commit(add={"count": 1})).totals == {"count": 31}
         await db.snapshot()
         await db.gc()

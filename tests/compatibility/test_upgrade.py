@@ -1,4 +1,4 @@
-"""What c3467f6 left, before, during and after `upgrade`. `write_places.py` made it."""
+"""What c3467f6 and d2eef10 left, before, during and after `upgrade`. `write_places.py` made it."""
 
 import asyncio
 import io
@@ -13,7 +13,9 @@ from pathlib import Path
 import msgspec
 import pytest
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, SMALL, describe
+from msgspec.structs import replace
 from upkeep_helpers import head_of, recover, until
+from xxhash import xxh3_64_digest
 
 from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of
@@ -21,12 +23,14 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
-from bucketlog.protocol.format_1 import GUARD
-from bucketlog.protocol.frames import Note
+from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import Writes
+from bucketlog.protocol.segments import encode_segment
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
+
+in_each_older_format = pytest.mark.parametrize("format", [1, "d2eef10"])
 
 
 @asynccontextmanager
@@ -113,9 +117,10 @@ class OldCombiner:
             await asyncio.sleep(0.25)
 
 
+@in_each_older_format
 @virtual
-async def test_before_the_upgrade_everything_is_read_and_nothing_is_written():
-    async with released() as (world, expected):
+async def test_before_the_upgrade_everything_is_read_and_nothing_is_written(format):
+    async with released(format=format) as (world, expected):
         before, db = contents(world), (await world.start("checkout")).db
         await assert_whole(db, expected)
         await assert_whole((await world.start("new")).db, expected)
@@ -131,7 +136,7 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written():
             partial(db.jobs.cancel, "running"),
             partial(db.work, {"square": len}),
             partial(db.set_poll_budget, 5),
-            partial(db.rewind, 5),
+            partial(db.rewind, db.position.commit - 20),
             partial(db.gc, keep_history=0),
             partial(db.backup, BACKUP),
             partial(db.move, NEW),
@@ -141,15 +146,16 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written():
         ]:
             with pytest.raises(NeedsUpgrade, match="Run `bucketlog upgrade`"):
                 await write()
-        assert (await db.upgrade(dry_run=True)).from_format == 1
+        assert (await db.upgrade(dry_run=True)).from_format == (1 if format == 1 else 2)
         assert contents(world) == before
         watching.cancel()
 
 
-@pytest.mark.parametrize("state", ["damaged", "has seen format 2"])
+@pytest.mark.parametrize("state", ["damaged", "has seen format 3"])
+@in_each_older_format
 @virtual
-async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(state, monkeypatch):
-    async with released() as (world, _):
+async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(format, state, monkeypatch):
+    async with released(format=format) as (world, _):
         node = await world.start("checkout", follow=False)
         await node.db.sync()
         await node.db.close()
@@ -163,16 +169,21 @@ async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(state, monkey
         assert world.bucket.read("head") == before
 
 
+@in_each_older_format
 @virtual
-async def test_an_older_recover_meets_the_new_format_from_the_upgrade_on():
+async def test_an_older_recover_meets_the_new_format_from_the_upgrade_on(format):
     """It reads each segment that this pattern puts above its own round, and stops at a later format."""
-    pattern = re.compile(r"lineages/[0-9a-f]+/segments/([0-9]{15})-[^/]*")
+    pattern = re.compile(
+        r"lineages/[0-9a-f]+/segments/([0-9]{15})-[^/]*"
+        if format == 1
+        else r"lineages/[0-9a-f]{16}/segments/([0-9]{15})-[0-9a-f]{16}"
+    )
 
     def stops_it():
         later = [key for key in world.bucket.keys() if (it := pattern.fullmatch(key)) and int(it[1]) > last_round]  # noqa: SIM118
         return any(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).version == FORMAT_VERSION for key in later)
 
-    async with released() as (world, _):
+    async with released(format=format) as (world, _):
         owner, last_round = await world.start("owner", follow=False), head_of(world).position.round
         swap = world.bucket.inject("hold", "PUT", "head", count=1)
         upgrading = owner.spawn(owner.db.upgrade(force=True))
@@ -193,21 +204,21 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
     async with released() as (world, expected):
         follower, owner, before = await world.start("checkout"), await world.start("owner"), contents(world)
         last, done = head_of(world).position.commit, await owner.db.upgrade(force=True)
-        assert (done.from_format, done.to_format, done.commit) == (1, 2, last + 1)
+        assert (done.from_format, done.to_format, done.commit) == (1, 3, last + 1)
         changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
-        assert changed == {"head", GUARD, *world.bucket.keys("leases/0")}
-        assert before.keys() | {(HOME, GUARD)} == contents(world).keys()
+        assert changed == {"head", names.UPGRADE_GUARD, *world.bucket.keys("leases/0")}
+        assert before.keys() | {(HOME, names.UPGRADE_GUARD)} == contents(world).keys()
         assert world.bucket.count("PUT", "head") == 1
         await follower.db.sync()
         assert not [it for it in world.bucket.requests if it.client == follower.name and "/parts/" in it.key]
         for db in follower.db, (await world.start("new")).db, (await start_at(world, "away", FIRST)).db:
-            await assert_whole(db, expected, ["upgrade to format 2"])
+            await assert_whole(db, expected, ["upgrade to format 3"])
         assert (await follower.db.commit(add={"count": 1})).commit == done.commit + 1
         await follower.db.verify(bucket=True)
         assert (await owner.db.jobs.show("finished")).attempts[0].outcome == "done"
 
         before, again = contents(world), await owner.db.upgrade()
-        assert (again.from_format, again.holders) == (2, []) and contents(world) == before
+        assert (again.from_format, again.holders) == (3, []) and contents(world) == before
         await owner.db.backup(BACKUP)
         assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
 
@@ -287,9 +298,10 @@ async def test_trouble_with_the_bucket_does_not_make_a_live_holder_look_dead(met
         await upgrading
 
 
+@in_each_older_format
 @virtual
-async def test_forced_it_stops_the_holders_and_their_work_passes_on_after_a_ttl():
-    async with released() as (world, _):
+async def test_forced_it_stops_the_holders_and_their_work_passes_on_after_a_ttl(format):
+    async with released(format=format) as (world, _):
         db, holders, runs = (await world.start("checkout")).db, OldHolders(world), []
         assert len((await db.upgrade(force=True)).holders) == 2
         began_at = true_time()
@@ -303,9 +315,10 @@ async def test_forced_it_stops_the_holders_and_their_work_passes_on_after_a_ttl(
         assert sorted(runs) == ["running", "waiting"]
 
 
+@in_each_older_format
 @virtual
-async def test_a_second_run_leaves_the_heartbeats_of_this_release_alone():
-    async with released() as (world, _):
+async def test_a_second_run_leaves_the_heartbeats_of_this_release_alone(format):
+    async with released(format=format) as (world, _):
         db = (await world.start("checkout")).db
         await db.upgrade(force=True)
         async with db.lease("new", ttl=3) as lease:
@@ -317,10 +330,11 @@ async def test_a_second_run_leaves_the_heartbeats_of_this_release_alone():
 
 
 @pytest.mark.parametrize("fault", ["hang", "hang_reply"])
-def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(fault):
+@in_each_older_format
+def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(format, fault):
     @virtual
     async def attempt(requests):
-        async with released() as (world, expected):
+        async with released(format=format) as (world, expected):
             doomed, holders = await world.start("checkout", follow=False), OldHolders(world)
             hang = world.bucket.inject(fault, client=doomed.name, skip=requests)
             working = doomed.spawn(doomed.db.upgrade(force=True))
@@ -328,10 +342,10 @@ def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(fault)
             doomed.crash()
             world.bucket.heal()
             await asyncio.sleep(1)
-            db, is_upgraded = (await world.start("checkout", follow=False)).db, head_of(world).format == 2
-            await assert_whole(db, expected, ["upgrade to format 2"] * is_upgraded)
+            db, is_upgraded = (await world.start("checkout", follow=False)).db, head_of(world).format == 3
+            await assert_whole(db, expected, ["upgrade to format 3"] * is_upgraded)
             await db.upgrade(force=True)
-            await assert_whole(db, expected, ["upgrade to format 2"])
+            await assert_whole(db, expected, ["upgrade to format 3"])
             await asyncio.sleep(6)
             assert holders.have_stopped and await db.put("k", 1)
             return bool(hang.fired), is_upgraded
@@ -353,17 +367,19 @@ async def test_it_names_the_schedules_of_the_first_release_until_they_are_applie
         assert (await db.upgrade()).stopped_schedules == []
 
 
+@in_each_older_format
 @virtual
-async def test_two_upgrades_at_once_make_one_commit():
-    async with released() as (world, expected):
+async def test_two_upgrades_at_once_make_one_commit(format):
+    async with released(format=format) as (world, expected):
         a, b = await world.start("a"), await world.start("b")
         await asyncio.gather(a.db.upgrade(force=True), b.db.upgrade(force=True))
-        await assert_whole(a.db, expected, ["upgrade to format 2"])
+        await assert_whole(a.db, expected, ["upgrade to format 3"])
 
 
+@in_each_older_format
 @virtual
-async def test_a_swap_whose_reply_is_lost_is_never_reported_as_unwritten():
-    async with released() as (world, _):
+async def test_a_swap_whose_reply_is_lost_is_never_reported_as_unwritten(format):
+    async with released(format=format) as (world, _):
         db = (await world.start("checkout", follow=False)).db
         world.bucket.on_write = lambda key, _: key == "head" and world.bucket.inject("slow_down")
         world.bucket.inject("hang_reply", "PUT", "head")
@@ -383,7 +399,7 @@ async def test_from_far_away_it_takes_a_turn_from_busy_writers_and_loses_none_of
                 await db.upgrade(force=True)
             combiner.task.cancel()
         await db.upgrade(force=True)
-        await assert_whole(db, expected, ["upgrade to format 2", *["old"] * combiner.rounds])
+        await assert_whole(db, expected, ["upgrade to format 3", *["old"] * combiner.rounds])
         with suppress(asyncio.CancelledError):
             await combiner.task
 
@@ -407,9 +423,10 @@ async def test_an_old_post_is_never_saved_and_holds_nobody_up():
         assert not await nodes[0].db.get("old") and (await nodes[0].db.get("n")).value == 60
 
 
+@in_each_older_format
 @virtual
-async def test_an_old_backup_is_read_copied_and_recovered_from_but_not_upgraded():
-    async with released() as (world, expected):
+async def test_an_old_backup_is_read_copied_and_recovered_from_but_not_upgraded(format):
+    async with released(format=format) as (world, expected):
         node = await start_at(world, "reader", BACKUP)
         await assert_whole(node.db, expected)
         for refused in node.db.upgrade(force=True), node.db.put("k", 1):
@@ -419,7 +436,7 @@ async def test_an_old_backup_is_read_copied_and_recovered_from_but_not_upgraded(
         world.bucket.objects.clear()
         helper = node.machine.new_node()
         done = await aio.recover(node.machine.path, to=NEW, environment=helper.env, bucket=node.bucket)
-        assert "format 2" in done.finding
+        assert "format 3" in done.finding
         db = (await start_at(world, "new", NEW)).db
         found = await describe(db)
         assert [found[it] == expected[it] for it in ("records", "schedules")] == [True, True] and await db.put("k", 1)
@@ -436,7 +453,7 @@ async def test_a_store_that_lost_its_old_head_is_recovered(loss):
             world.bucket.delete("head")
         else:
             world.bucket.write("head", b"x" + world.bucket.read("head")[1:])
-        assert "format 2" in (await recover(node)).finding
+        assert "format 3" in (await recover(node)).finding
         assert (await describe(db := (await world.start("new")).db))["records"] == expected["records"]
         assert loss == "deleted" or head_of(world).index.lineages[:-1] == old.index.lineages
         assert await db.put("k", 1)
@@ -449,7 +466,7 @@ async def test_an_old_checkout_that_has_only_read_can_recover_the_store():
         await (await world.start("owner", follow=False)).db.upgrade(force=True)
         await (reader := await world.start("checkout", follow=False)).db.sync()
         world.bucket.delete("head")
-        assert "format 2" not in (await recover(reader)).finding
+        assert "format 3" not in (await recover(reader)).finding
         assert (await describe((await world.start("new")).db))["records"] == expected["records"]
 
 
@@ -465,9 +482,34 @@ async def test_an_old_move_that_was_killed_is_finished():
         assert await db.put("k", 1)
 
 
+@pytest.mark.parametrize("sent, read", [(2, 3), (3, 2)])
 @virtual
-async def test_this_format_has_a_fixture_that_opens_whole_and_takes_writes():
-    async with released(format=FORMAT_VERSION) as (world, expected):
+async def test_no_trailer_passes_for_that_of_another_format(sent, read):
+    """A poll reads nothing else, so an older follower would go on applying rounds."""
+    async with released(format="d2eef10") as (world, _):
+        header = head_of(world).header()
+        at, trailer = header.position, header.trailer(sent)
+        seed = {2: 0, 3: 3}
+        checksums = {it: xxh3_64_digest(at.store_id + at.chain + trailer[:-9], seed[it]) for it in (sent, read)}
+        assert checksums[sent] == trailer[-9:-1] != checksums[read]
+
+
+@virtual
+async def test_it_does_not_build_on_a_round_whose_spare_is_a_rivals():
+    async with released(format="d2eef10") as (world, _):
+        db, head = (await world.start("checkout", follow=False)).db, head_of(world)
+        last = head.frames[-1]
+        before = replace(head.position, round=last.round - 1, chain=last.previous)
+        rival = Draft(last.lineage, last.commit, last.digest).frame(before, last.time)
+        world.bucket.write(key := names.spare_after(before), encode_segment(key, before.store_id, [rival])[1])
+        with pytest.raises(Unavailable, match="two writes of round"):
+            await db.upgrade(force=True)
+
+
+@virtual
+async def test_a_draft_of_format_2_opens_whole_and_takes_writes_once_upgraded():
+    async with released(format=2) as (world, expected):
         for name, url in ("checkout", HOME), ("new", HOME), ("reader", BACKUP), ("away", FIRST):
             await assert_whole(db := (await start_at(world, name, url)).db, expected)
+        await db.upgrade(force=True)
         assert (await db.commit(add={"count": 1})).totals == {"count": 31}

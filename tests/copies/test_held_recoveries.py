@@ -206,7 +206,7 @@ async def test_a_release_that_does_not_check_the_end_mark_refuses_the_head_of_a_
     saver, operator, recovering, swap = await save_under_a_held_swap(world)
     await kill_after_its_swap(world, operator, recovering, swap)
     with monkeypatch.context() as patch, pytest.raises(Error, match="Upgrade bucketlog"):
-        patch.setattr(encoding, "NEWEST_FORMAT", 2)  # as in release 0.2.3
+        patch.setattr(encoding, "FORMATS", (1, 2))  # as in release 0.2.3
         await world.start("old", follow=False)
     await recover_to(saver, None)
     assert set(await joined_records(world)) == {"first", "saved"}

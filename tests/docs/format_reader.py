@@ -35,7 +35,7 @@ def payload(kind, data):
 def frames(data):
     while data:
         chain, size, previous, _, _, round, commit, _, _, changes, n, flags = struct.unpack_from(
-            "<16sI16s8s16sQQQdIIB", data
+            "<16sI16s8s16sQQQdIH2xB", data
         )
         assert sha256(data[16:size]).digest()[:16] == chain
         verdicts_at = 101 + (9 * n + 1 + 8 * data[101 + 9 * n] if flags & 32 else 16 * n)
@@ -78,10 +78,10 @@ def read_store(get):
     head = get("head")
     front = payload(FRONT, head)
     (store_id, _, _, commit, last_chain, digest, log_bytes, _), *fields = decode(front)
-    _, _, _, frames_bytes, (origin, _) = fields
+    _, _, _, frames_bytes, (origin, _), *_ = fields
     trailer = head[log_bytes - origin :]
-    assert head[4] == 2 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
-    assert xxh3_64_digest(store_id + last_chain + trailer[:-9]) == trailer[-9:-1]
+    assert head[4] == 3 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
+    assert xxh3_64_digest(store_id + last_chain + trailer[:-9], seed=3) == trailer[-9:-1]
     inline = head[log_bytes - frames_bytes - origin : log_bytes - origin]
     _, snapshots, segments, *_ = decode(payload(INDEX, head[50 + len(front) :]))
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)

@@ -158,7 +158,7 @@ def test_an_object_of_another_store_is_refused():
 
 def test_a_later_format_asks_for_an_upgrade(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(encoding, "FORMAT_VERSION", encoding.NEWEST_FORMAT + 1)
+        patch.setattr(encoding, "FORMAT_VERSION", encoding.FORMAT_VERSION + 1)
         data = HEAD.encode()
     with pytest.raises(Error, match="Upgrade"):
         HeadBytes(data)

@@ -170,8 +170,9 @@ def exact_bytes():
     verdicts += [verdict.NOT_A_NUMBER, verdict.CANCELLED, verdict.TOO_LATE, verdict.COLLECTED]
     verdicts += [verdict.TOO_COSTLY, verdict.MALFORMED, verdict.ANNOUNCED]
     return {
-        "envelope 2": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
-        "trailer 2": HEADER.trailer(),
+        "envelope 2": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload", 2),
+        "envelope 3": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
+        "trailer 2": HEADER.trailer(2),
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, len(verdict)]),
         "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
@@ -244,6 +245,11 @@ def test_the_head_of_format_1_is_read_as_released():
 def test_a_post_of_format_1_is_refused():
     with pytest.raises(Corrupt):
         proposals.decode_post(AT.store_id, encoding.wrap(encoding.Kind.POST, AT.store_id, AT.lineage, RELEASED["post"]))
+
+
+def test_a_post_of_format_2_is_refused():
+    with pytest.raises(Corrupt):
+        proposals.decode_post(AT.store_id, IN_MESSAGEPACK["post 2"].encode(AT, 2))
 
 
 def test_a_frame_is_read_and_written_as_released():

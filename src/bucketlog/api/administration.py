@@ -189,6 +189,7 @@ class AsyncAdministration(AsyncWrites):
         It waits until no lease is held and no job is running, and calls `on_wait` with the holders at each look.
         After `wait` seconds it raises `LeaseHeld`. With `force` it does not wait, and they lose their leases.
         """
+        from bucketlog.bucket.probe import waits_by_default
         from bucketlog.jobs.schedules.schedules import unapplied_names
         from bucketlog.maintenance.upgrade import Upgrader
 
@@ -197,7 +198,8 @@ class AsyncAdministration(AsyncWrites):
         if not dry_run:
             at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
         holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
-        return Upgrade(self._checkout.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run)
+        waits = head.index.waits_for_spares and not waits_by_default(self._checkout.client.bucket)
+        return Upgrade(self._checkout.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run, waits)
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
         """Do the merging, snapshot and collection that are due, and name those that were done.

@@ -146,6 +146,7 @@ class Upgrade(Struct, frozen=True):
     holders: list[LeaseInfo]  # whom it stopped, or in a dry run, would wait for
     stopped_schedules: list[str]  # the first release's, until `apply`
     dry_run: bool
+    waits_needlessly: bool = False  # for spares, on a server where a new store would not
 
 
 class BucketStatus(Struct, frozen=True):

@@ -16,7 +16,7 @@ from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.grants import BROKEN, Terms
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, kind_of, unwrap, wrap
+from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, kind_of, unwrap, wrap
 from bucketlog.protocol.head import HeadBytes
 
 _REVOKED: Final = b"revoked"
@@ -71,8 +71,8 @@ def arrival(store_id: bytes, key: str, round: int) -> bytes:
 
 
 def outdating(store_id: bytes, key: str) -> bytes:
-    """A holder of format 1 takes it for a departure, and cannot renew. To a watcher it is the last renewal."""
-    return _body(store_id, key, _OUTDATED, 1)
+    """A holder of an older format takes it for a departure, and cannot renew. To a watcher it is the last renewal."""
+    return _body(store_id, key, _OUTDATED + b" to format %d" % FORMAT_VERSION, 1)
 
 
 def _marker(number: int) -> bytes:
@@ -151,7 +151,7 @@ class Heartbeat:
             return Revoked()
         if state.startswith(_BROKEN):
             return Broken(reply.etag)
-        if state.startswith(_DEPARTED) and state != _OUTDATED:
+        if state.startswith(_DEPARTED) and not state.startswith(_OUTDATED):
             return Departed()
         if state.startswith(_ARRIVED):
             return Renewed(reply.etag, 0, is_marker=len(reply.body) == self.marker_size)

@@ -14,7 +14,7 @@ from bucketlog.environment import Environment, keep_from_time_machine
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
 from bucketlog.local.lazy import lazy
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
+from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.manifest import PartRef
 
 DOWNLOADS: Final = "downloads"
@@ -108,7 +108,7 @@ class SharedFiles:
     def read(self, name: str) -> bytes | None:
         """None if it is missing, damaged or half written."""
         if self.pool:
-            id = xxh3_128_digest(name.encode())
+            id = _id_of(name)
             with suppress(OSError, Error):
                 file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_RDONLY | _FLAGS)
                 if (stat := os.fstat(file.number)).st_uid == os.getuid() and stat.st_size <= _SHARED_BYTES:
@@ -119,7 +119,7 @@ class SharedFiles:
     def write(self, name: str, content: bytes) -> bool:
         if not self.pool:
             return False
-        id = xxh3_128_digest(name.encode())
+        id = _id_of(name)
         data = wrap(Kind.LOCAL_STATE, id, NO_LINEAGE, content)
         try:
             file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_WRONLY | os.O_CREAT | _FLAGS)
@@ -139,6 +139,11 @@ class SharedFiles:
                 self.write(name, content)
                 if self._env.random.randrange(_TRIM_EVERY_BYTES) < len(content) + 4096:
                     self.pool.trim(_SHARED_BYTES)
+
+
+def _id_of(name: str) -> bytes:
+    """Releases of different formats share no file, since neither could use the other's news."""
+    return xxh3_128_digest(name.encode(), FORMAT_VERSION)
 
 
 def machine_cache(env: Environment, checkout: Path) -> PartPool | None:

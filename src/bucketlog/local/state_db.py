@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored
@@ -15,7 +16,17 @@ from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
 from bucketlog.local.table_set import sealed_positions
 from bucketlog.local.tail import Rounds
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, intact_envelopes, pack, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import (
+    FORMAT_VERSION,
+    NO_LINEAGE,
+    Kind,
+    intact_envelopes,
+    pack,
+    unpack,
+    unwrap,
+    unwrap_first,
+    wrap,
+)
 from bucketlog.protocol.frames import decode_frames
 from bucketlog.protocol.position import Position
 
@@ -32,6 +43,13 @@ def _encode(state: CopyState | None) -> bytes:
     if state is None:
         return _NEVER_RESTORED
     return wrap(Kind.LOCAL_STATE, state.position.store_id, state.position.lineage, pack(state))
+
+
+def _decode(data: bytes) -> CopyState | None:
+    if data == _NEVER_RESTORED:
+        return None
+    state = unpack((envelope := unwrap_first(Kind.LOCAL_STATE, data)).payload, CopyState)
+    return state if envelope.version == FORMAT_VERSION else replace(state, origins=None)  # as its `head` now reads
 
 
 def _change(state: CopyState, added: Rounds | None, forget_through: int) -> Change:
@@ -134,9 +152,7 @@ class StateDb:
         if contents.state != data:
             data = contents.state
             try:
-                state = (
-                    None if data == _NEVER_RESTORED else unpack(unwrap_first(Kind.LOCAL_STATE, data).payload, CopyState)
-                )
+                state = _decode(data)
             except Corrupt as error:
                 raise damaged(f"{self.path}: {error}") from error
             if state and self._store_id not in (None, state.position.store_id):

@@ -1,7 +1,7 @@
-"""Takes a store from format 1 to format 2. At every step it is whole in one of them, and a second run finishes.
+"""Takes a store from an older format to this one. At every step it is whole in one, and a second run finishes.
 
 1. Wait until no lease is held, since an older release can save nothing afterwards.
-2. Swap `head` for one in format 2, one commit further on. Older releases refuse it, and their swaps name another ETag.
+2. Swap `head` for a new one, one commit further on. Older releases refuse it, and their swaps name another ETag.
    Just before, upload the object that stops their `recover`.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting among the records, where a recovery finds it.
@@ -26,12 +26,12 @@ from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
-from bucketlog.protocol.format_1 import GUARD, turn_request
+from bucketlog.protocol.format_1 import turn_request
 from bucketlog.protocol.frames import Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import new_id
+from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.tasks import in_lanes
 
 _RACING_TIMEOUTS = 4  # losing races is no outage
@@ -163,9 +163,11 @@ class Upgrader:
             if self.holders and not force:
                 return False
             if not self._is_guarded:
-                await client.swap(GUARD, wrap(Kind.SEGMENT, checkout.store_id, NO_LINEAGE, b""), CREATE)
+                await client.swap(names.UPGRADE_GUARD, wrap(Kind.SEGMENT, checkout.store_id, NO_LINEAGE, b""), CREATE)
                 self._is_guarded = True
                 continue
+            if head.format > 1:  # which has spares, and a round with a successor is taken to own its spare
+                await checkout.confirm(head)
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=home)
             body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning).encode()
@@ -177,7 +179,7 @@ class Upgrader:
                 client.note_failure("replace head", reply)
                 await retry.pause(longest_s=0.5)
             elif (lost_races := lost_races + 1) % _RACES_BEFORE_A_TURN == 0:
-                await self._ask_for_a_turn(head.position)
+                await self._ask_for_a_turn(head)
         if lost_races > _RACES_BEFORE_A_TURN:
             raise Unavailable("Older writers kept coming first: stop them, or upgrade from nearer the bucket.")
         raise client.unavailable(f"replace the head of {client.bucket.url}")
@@ -192,14 +194,19 @@ class Upgrader:
     def _new_id(self, at: Position) -> bytes:
         return new_id(at.round, self._env.tuning.window_rounds, self._env.random)
 
-    async def _ask_for_a_turn(self, at: Position) -> None:
+    async def _ask_for_a_turn(self, head: Head) -> None:
         """Far from a busy store, a swap never wins a race."""
-        turn_s = _TURN_S + 4 * self._client.latency_s
-        ring = turn_request(at, self._new_id(at), self._client.time() + turn_s, turn_s)
+        at, turn_s = head.position, _TURN_S + 4 * self._client.latency_s
+        id, expires = self._new_id(at), self._client.time() + turn_s
+        if head.format == 1:
+            ring = turn_request(at, id, expires, turn_s)
+        else:
+            turn = Turn(id, at.round, at.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s)))
+            ring = Post(id[-8:], expires, [turn]).encode(at, head.format)
         await self._client.bucket.put(names.BELL, ring, replaces=WHATEVER, timeout_s=REQUEST_TIMEOUT_S)
 
     async def _stop_renewals(self, grant: Grant) -> None:
-        """No heartbeat of format 2 is replaced, so the mark never comes back after a watcher has begun to time it."""
+        """None of this format is replaced, so the mark never comes back after a watcher has begun to time it."""
         client, key, mark = self._client, grant.heartbeat, outdating(self._checkout.store_id, grant.heartbeat)
 
         async def attempt() -> Stored | Unknown | None:

@@ -15,8 +15,8 @@ from bucketlog.errors import Corrupt, Error, InvalidInput
 
 T = TypeVar("T")
 
-FORMAT_VERSION: Final = 2
-NEWEST_FORMAT: Final = 3  # that this release reads
+FORMAT_VERSION: Final = 3
+FORMATS: Final = range(1, FORMAT_VERSION + 1)  # that this release reads
 NO_LINEAGE: Final = bytes(8)
 MAX_EXPANDED_BYTES: Final = 256 << 20
 
@@ -56,6 +56,15 @@ def wrap(kind: Kind, store_id: bytes, lineage: bytes, payload: bytes, version: i
     return covered + xxh3_128_digest(covered)
 
 
+def checksum_of(envelope: bytes) -> bytes:
+    return envelope[-_CHECKSUM_BYTES:]
+
+
+def envelope_start(kind: Kind, store_id: bytes, version: int) -> bytes:
+    """By which to find one in a damaged object."""
+    return _MAGIC + bytes([version, kind]) + store_id
+
+
 def kind_of(data: bytes) -> int | None:
     """What the envelope that `data` starts with claims to be, before any check."""
     return _HEADER.unpack_from(data)[2] if len(data) >= _HEADER.size and data.startswith(_MAGIC) else None
@@ -70,8 +79,8 @@ def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     end = _HEADER.size + size
     if xxh3_128_digest(memoryview(data)[:end]) != data[end : end + _CHECKSUM_BYTES]:
         raise Corrupt(f"the {name} fails its checksum")
-    if not 1 <= version <= NEWEST_FORMAT:
-        raise Error(f"this store uses format {version}, and this bucketlog reads {NEWEST_FORMAT}. Upgrade bucketlog.")
+    if version not in FORMATS:
+        raise Error(f"this store uses format {version}, and this bucketlog reads {FORMAT_VERSION}. Upgrade bucketlog.")
     if found_kind != kind:
         raise Corrupt(f"the object is not a {name}")
     return Envelope(store_id, lineage, data[_HEADER.size : end], version)

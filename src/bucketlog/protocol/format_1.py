@@ -1,6 +1,6 @@
 """Decodes the `head` of format 1: a front envelope, frames with the newest first, and an index envelope.
 
-Every other object of format 1 that is still read has the same payload as in format 2. Its posts are never read.
+Every other object of format 1 that is still read decodes as in later formats. Its posts are never read.
 """
 
 from msgspec import Raw, Struct, json
@@ -15,9 +15,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
 
 _HOME = "init at "  # and then JSON, in the first lineage's cause
-
-# Releases of format 1 take this for the newest segment, so their `recover` stops at its format. Later ones ignore it.
-GUARD = "lineages/00/segments/999999999999999-upgraded"
+GUARD = "lineages/00/segments/999999999999999-upgraded"  # the upgrade to format 2 left it
 
 
 class _Front(Struct, array_like=True):

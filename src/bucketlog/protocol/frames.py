@@ -35,8 +35,8 @@ from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
 
 ID_BYTES: Final = 16
 _CHAIN_BYTES: Final = 16
-# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, flags
-_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIIB")
+# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, unused, flags
+_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIH2xB")
 _RESET: Final = 1
 _HAS_ATTACHMENTS: Final = 2
 _MARKED: Final = 4  # the body holds every change, and the frame ends with a `key_mark` for each

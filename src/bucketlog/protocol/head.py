@@ -22,8 +22,7 @@ from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
-HEADER_ROOM: Final = 288  # for the longest header, in its envelope
-RECOVERY_INDEX_FORMAT: Final = 3  # releases that do not check a recovery's end mark refuse it
+HEADER_ROOM: Final = 297  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -52,7 +51,8 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     pace_ms: int  # between a machine's polls; 0 for a fleet that is too small to have been counted
     history_round: int  # the index's, so that a poll learns what to purge
     frames_bytes: int
-    origins: Origins | None  # None in format 1
+    origins: Origins | None  # None in an older format, whose `head` is always read whole
+    attached_bytes: int = 0  # the index's, so that a poll shows when upkeep may be due
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
@@ -63,10 +63,14 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
         """In the object. The index lies before them."""
         return self.position.log_bytes - self.frames_bytes - (self.origins[0] if self.origins else 0)
 
-    def trailer(self) -> bytes:
-        """All but the position, which the last frame gives, and to which the checksum ties it."""
-        payload = pack(astuple(self)[1:])
-        return payload + xxh3_64_digest(self.position.store_id + self.position.chain + payload) + bytes([len(payload)])
+    def trailer(self, format: int = FORMAT_VERSION) -> bytes:
+        """All but the position, which the last frame gives, and to which the checksum ties it.
+
+        A poll meets no envelope, so the checksum covers the format too.
+        """
+        fields, seed = (astuple(self)[1:6], 0) if format == 2 else (astuple(self)[1:], format)
+        payload, at = pack(fields), self.position
+        return payload + xxh3_64_digest(at.store_id + at.chain + payload, seed) + bytes([len(payload)])
 
 
 class Head(Struct, frozen=True):
@@ -88,14 +92,15 @@ class Head(Struct, frozen=True):
         start = self.frames[0].start if self.frames else self.position.log_bytes
         highest = start - front_bytes
         origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
-        frames_bytes = self.position.log_bytes - start
-        return HeadHeader(self.position, self.combining, self.pace_ms, self.index.history_round, frames_bytes, origins)
+        at, index = self.position, self.index
+        return HeadHeader(
+            at, self.combining, self.pace_ms, index.history_round, at.log_bytes - start, origins, index.attached_bytes
+        )
 
     def encode(self) -> bytes:
         ids, index = (self.position.store_id, self.position.lineage), pack(self.index)
         header = self._header(_front_bytes(index))
-        index_format = RECOVERY_INDEX_FORMAT if self.needs_end_mark else FORMAT_VERSION
-        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index, index_format)
+        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index)
         return b"".join([front.ljust(header.frames_at, b"\0"), *(each.data for each in self.frames), header.trailer()])
 
     @property
@@ -111,10 +116,10 @@ class Head(Struct, frozen=True):
         """Whether it is a recovery's that counts only if the old log has taken no further round."""
         return self.recovered_end is not None and self.frames[-1].follows_spares
 
-    def replay_bytes(self) -> int:
-        """What a join must replay after the newest snapshot, attachments included."""
-        newest = self.index.snapshots[-1]
-        return self.position.log_bytes - newest.position.log_bytes + self.index.attached_bytes - newest.attached_bytes
+    def replay_bytes(self, after: SnapshotRef | None = None) -> int:
+        """The log after that snapshot, or else the newest, attachments included."""
+        after = after or self.index.snapshots[-1]
+        return self.position.log_bytes - after.position.log_bytes + self.index.attached_bytes - after.attached_bytes
 
     def unsealed(self) -> list[Frame]:
         return [frame for frame in self.frames if frame.round > self.index.sealed_through]
@@ -184,6 +189,8 @@ class HeadBytes:
         self._data = data
         if self._front.version == FORMAT_VERSION:
             self.header = unpack(self._front.payload, HeadHeader)
+        elif self._front.version == 2:
+            self.header = replace(unpack(self._front.payload, HeadHeader), origins=None)
         else:
             from bucketlog.protocol.format_1 import old_position
 
@@ -191,14 +198,14 @@ class HeadBytes:
 
     def whole(self) -> Head:
         header, position, index_at = self.header, self.header.position, ENVELOPE_BYTES + len(self._front.payload)
-        if header.origins is None:
+        if (format := self._front.version) == 1:
             from bucketlog.protocol.format_1 import old_contents
 
             head = Head(position, CombinerInfo(), *old_contents(self._front.payload, self._data[index_at:]), format=1)
             self.header = head.header()
         else:
             index, frames = self._contents(index_at)
-            head = Head(position, header.combining, frames, index, header.pace_ms, header.origins)
+            head = Head(position, header.combining, frames, index, header.pace_ms, header.origins, format)
         first_inline = head.frames[0].round if head.frames else position.round + 1
         is_last = not head.frames or head.frames[-1].position(position.store_id) == position
         if not (head.index.snapshots and is_last and head.index.history_round == self.header.history_round):
@@ -213,13 +220,13 @@ class HeadBytes:
         return Head(self.header.position, self.header.combining, [], unpack(index.payload, Index))
 
     def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
-        data, start = self._data, self.header.frames_at
-        end = start + self.header.frames_bytes
+        data, stored = self._data, unpack(self._front.payload, HeadHeader)
+        end = (start := stored.frames_at) + stored.frames_bytes
         index = unwrap_first(Kind.INDEX, data[index_at:start])
         padding = data[index_at + ENVELOPE_BYTES + len(index.payload) : start]
         if index.store_id != self.header.position.store_id or padding.strip(b"\0"):
             raise Corrupt("head has stray bytes before its rounds")
-        if data[end:] != self.header.trailer():
+        if data[end:] != stored.trailer(self._front.version):
             raise Corrupt("head's trailer is not that of its header")
         return unpack(index.payload, Index), decode_frames(data[start:end]) if end > start else []
 
@@ -231,11 +238,11 @@ class Tail:
         if not data or (end := len(data) - _TRAILER_END - data[-1]) < 0:
             raise Corrupt("head's trailer is cut short")
         self._data, self._start, self._end = data, object_size - len(data), end
-        self._fields = unpack(data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins])
+        self._fields = unpack(data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins, int])
 
     def offset_of(self, held: Position) -> int:
         """Where the rounds after that position begin. Raises `Corrupt` if they are not in the object."""
-        *_, frames_bytes, (origin, _) = self._fields
+        frames_bytes, (origin, _) = self._fields[3:5]
         if not 0 <= self._start + self._end - (offset := held.log_bytes - origin) <= frames_bytes or offset <= 0:
             raise Corrupt("head does not hold the rounds that the copy lacks")
         return offset

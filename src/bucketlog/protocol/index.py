@@ -7,7 +7,10 @@ that its predecessor refers to, or that are named at or above the floor.
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import checksum_of
+from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
@@ -26,21 +29,34 @@ class Lineage(Struct, frozen=True, array_like=True):
 
 
 class SnapshotRef(Struct, frozen=True, array_like=True):
-    """Restoring means loading the manifest's parts, then applying the frames that follow `position`."""
+    """Restoring means loading the manifest's parts and layers, then applying the frames that follow `position`."""
 
     key: str  # of the manifest; empty for the empty store that `init` makes
     position: Position
-    size: int  # of its parts
+    size: int  # of its parts and layers
     # Set when the next frame is a reset, which must be applied before anything is shown.
     # It is that reset's commit number, which the records of an import take as their version.
     reset_commit: int = 0
     attached_bytes: int = 0  # the index's count at `position`
     time: float = 0.0  # when it was published, by the bucket's clock
+    layer_bytes: int = 0
+    checksum: bytes = b""  # of the manifest; older formats have none
 
     @property
     def commit(self) -> int:
         """The first commit that can be shown from it."""
         return self.reset_commit or self.position.commit
+
+    @property
+    def is_base(self) -> bool:
+        """Then its records were checked against the digest, and none of them is covered by a later change."""
+        return not self.layer_bytes
+
+    def decode_manifest(self, data: bytes) -> Manifest:
+        manifest = decode_manifest(self.position.store_id, data)
+        if self.checksum not in (b"", checksum_of(data)):
+            raise Corrupt("the manifest is not the one that head refers to")
+        return manifest
 
 
 class Index(Struct, frozen=True, array_like=True):
@@ -64,6 +80,11 @@ class Index(Struct, frozen=True, array_like=True):
     def history_round(self) -> int:
         """The history is the rounds after this one."""
         return self.snapshots[0].position.round if self.snapshots else 0
+
+    @property
+    def base(self) -> SnapshotRef:
+        """The newest. History begins at one, so only an index that a recovery has pieced together may have none."""
+        return next((snapshot for snapshot in reversed(self.snapshots) if snapshot.is_base), self.snapshots[0])
 
     def with_sealed(self, segment: SegmentRef) -> "Index | None":
         if segment.first_round != self.sealed_through + 1 or not names.named_from(segment.key, self.floor):

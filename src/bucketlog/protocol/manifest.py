@@ -1,4 +1,4 @@
-"""A manifest lists the parts of one snapshot."""
+"""A manifest lists the tables of one snapshot: the parts of a base, and the layers of changes over them."""
 
 from collections.abc import Iterable
 from itertools import pairwise
@@ -50,15 +50,46 @@ def total_digest(parts: Iterable[PartRef]) -> bytes:
     return digest_bytes(sum(int.from_bytes(part.digest) for part in parts))
 
 
+class Layer(Struct, frozen=True, array_like=True):
+    """The last change to each key in a stretch of the log, deletions included.
+
+    Its tables' digests add up to how far it moves the state digest, which the log says and its records do not prove.
+    """
+
+    tables: list[PartRef]  # in key order
+    after_round: int  # a copy that has reached this needs no earlier layer
+    end: Position | None  # None for a reset's own, which leads to a position only with the changes that it carries
+    attached_bytes: int = 0  # the index's count at `end`
+    merges: int = 0  # that its oldest changes have been through
+
+
 class Manifest(Struct, frozen=True, array_like=True):
     """A key between two parts is absent. No part holds both user and system records."""
 
     position: Position  # where its builder stood; an import or rewind may land later
     parts: list[PartRef]  # in key order
+    layers: list[Layer] = []  # oldest first
+
+    @property
+    def layer_tables(self) -> list[PartRef]:
+        return [table for layer in self.layers for table in layer.tables]
+
+    @property
+    def tables(self) -> list[PartRef]:
+        return self.parts + self.layer_tables
 
     @property
     def size(self) -> int:
-        return sum(part.size for part in self.parts)
+        return sum(table.size for table in self.tables)
+
+    @property
+    def layer_bytes(self) -> int:
+        return sum(table.size for table in self.layer_tables)
+
+    def at_version(self, version: int) -> "Manifest":
+        """Once the import that wrote it has its commit number. With 0 it stays as it is."""
+        layers = [replace(layer, tables=[ref.at_version(version) for ref in layer.tables]) for layer in self.layers]
+        return Manifest(self.position, [ref.at_version(version) for ref in self.parts], layers)
 
     def encode(self) -> bytes:
         return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, compress(pack(self)))
@@ -66,7 +97,12 @@ class Manifest(Struct, frozen=True, array_like=True):
 
 def decode_manifest(store_id: bytes, data: bytes) -> Manifest:
     manifest = unpack(expand(unwrap(Kind.MANIFEST, store_id, data)), Manifest)
-    in_order = all(before.last < after.first for before, after in pairwise(manifest.parts))
-    if not in_order or any(part.first > part.last or part.first < SYSTEM <= part.last for part in manifest.parts):
+    in_order = all(map(_is_in_order, [manifest.parts, *(layer.tables for layer in manifest.layers)]))
+    if not in_order or any(part.first < SYSTEM <= part.last for part in manifest.parts):
         raise Corrupt("the manifest's parts overlap")
     return manifest
+
+
+def _is_in_order(tables: list[PartRef]) -> bool:
+    are_apart = all(before.last < after.first for before, after in pairwise(tables))
+    return are_apart and all(table.first <= table.last for table in tables)

@@ -10,6 +10,8 @@ HEAD: Final = "head"
 LINEAGES: Final = "lineages/"
 TRAIL: Final = LINEAGES + "trail"  # where every writer's policy lets it write
 ANCHOR: Final = LINEAGES + "anchor"
+# Older releases take this for the newest segment, so their `recover` stops at its format.
+UPGRADE_GUARD: Final = LINEAGES + "0000000000000000/segments/999999999999999-0000000000000000"
 OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"
@@ -89,7 +91,7 @@ def first_id_of_post(key: str) -> bytes | None:
 def round_of(key: str) -> int | None:
     """The round in an object's name; None for a name that bucketlog did not make."""
     found = _NAMED_BY_ROUND.fullmatch(key)
-    return int(found[1] or found[2] or found[3] or found[4]) if found else None
+    return int(found[1] or found[2] or found[3] or found[4]) if found and key != UPGRADE_GUARD else None
 
 
 def lineage_of(key: str) -> bytes:

@@ -105,8 +105,8 @@ class Post(Struct, array_like=True, gc=False):
     key: str = ""  # in the bell: the post that this copies, or only names if that is large
     wants_answer: bool = False  # its writer's copy is behind
 
-    def encode(self, at: Position) -> bytes:
-        return wrap(Kind.POST, at.store_id, at.lineage, pack(self))
+    def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
+        return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)
 
 
 def decode_post(store_id: bytes, data: bytes) -> Post:

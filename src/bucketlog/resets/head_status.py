@@ -6,7 +6,7 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, gar
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
 from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of, unwrap_first, wrap
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMATS, Kind, envelope_start, kind_of, unwrap_first
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, Home, forward_in, handover_in
 from bucketlog.stored_log.spares import rival_of_last
@@ -35,8 +35,8 @@ class HeadStatus(Struct, frozen=True):
 
     def is_damaged_forward(self, store_id: bytes) -> bool:
         """A forwarding address has two envelopes, so the start of one outlives a flipped bit."""
-        start = wrap(Kind.CLOSED, store_id, b"", b"")
-        return self.store_id is None and start[: start.index(store_id) + len(store_id)] in self.body
+        starts = (envelope_start(Kind.CLOSED, store_id, format) for format in FORMATS)
+        return self.store_id is None and any(start in self.body for start in starts)
 
     @property
     def round(self) -> int:

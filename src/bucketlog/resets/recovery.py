@@ -21,6 +21,7 @@ from bucketlog.places.departures import note_departure
 from bucketlog.places.residence import has_remains, new_home, not_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
 from bucketlog.protocol import divergence, names
+from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, Lineage
@@ -553,7 +554,7 @@ class _Recovery:
                 f" {url}, which it had left, did not answer: keep writers away."
                 for url in self._predecessors.left_unread
             )
-            + " It goes on in format 2, which older releases cannot use." * self._was_old_format
+            + f" It goes on in format {FORMAT_VERSION}, which older releases cannot use." * self._was_old_format
         )
         return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True)
 

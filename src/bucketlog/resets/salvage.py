@@ -12,10 +12,10 @@ from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import FORMATS, Kind, envelope_start, unpack, unwrap, unwrap_first
 from bucketlog.protocol.format_1 import old_index
 from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
-from bucketlog.protocol.head import RECOVERY_INDEX_FORMAT, CombinerInfo, Head
+from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import forward_in, is_end_mark
@@ -337,9 +337,8 @@ def _intact_frames(data: bytes) -> list[Frame]:
 
 
 def _intact_index(head: bytes, store_id: bytes) -> Index | None:
-    for version in RECOVERY_INDEX_FORMAT, FORMAT_VERSION, 1:
-        start = wrap(Kind.INDEX, store_id, b"", b"", version)
-        if (at := head.rfind(start[: start.index(store_id) + len(store_id)])) >= 0:
+    for version in reversed(FORMATS):
+        if (at := head.rfind(envelope_start(Kind.INDEX, store_id, version))) >= 0:
             with suppress(Corrupt):
                 payload = unwrap_first(Kind.INDEX, head[at:]).payload
                 return old_index(payload) if version == 1 else unpack(payload, Index)

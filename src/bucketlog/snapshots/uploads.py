@@ -11,6 +11,7 @@ from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
 from bucketlog.protocol.position import Position
@@ -23,9 +24,11 @@ class Uploaded(Struct, frozen=True):
     key: str
     oldest_upload: int
     borrows_from: list[str]
+    checksum: bytes
 
     def edit(self, position: Position, index: Index, time: float, reset_commit: int = 0) -> AddSnapshot:
         snapshot = SnapshotRef(self.key, position, self.manifest.size, reset_commit, index.attached_bytes, time)
+        snapshot = replace(snapshot, layer_bytes=self.manifest.layer_bytes, checksum=self.checksum)
         return AddSnapshot(snapshot, self.oldest_upload, self.borrows_from)
 
     def is_safe_from_collection(self, index: Index) -> bool:
@@ -69,10 +72,11 @@ class Uploader:
             for part, loan in zip(parts, loans, strict=True)
         ]
         manifest, key = Manifest(built_at, refs), names.new_object("snapshots", at, self._client.env.random)
-        await self._client.create(key, manifest.encode())
+        await self._client.create(key, data := manifest.encode())
         self._sent.add(key)
         oldest = min((names.round_of(self._keys[part.ref.checksum]) or 0 for part in own), default=at.round)
-        return Uploaded(manifest, key, min(oldest, at.round), sorted({loan[0] for loan in loans if loan}))
+        borrows_from = sorted({loan[0] for loan in loans if loan})
+        return Uploaded(manifest, key, min(oldest, at.round), borrows_from, checksum_of(data))
 
     async def _offers(self, lenders: Sequence[SnapshotRef]) -> dict[tuple[bytes, int], tuple[str, PartRef]]:
         offers = {}

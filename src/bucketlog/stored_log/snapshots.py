@@ -1,16 +1,14 @@
 """Reads a snapshot's manifest and parts."""
 
-from functools import partial
-
 from bucketlog.bucket.client import BucketClient
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
+from bucketlog.protocol.manifest import Manifest, PartRef
 
 
 async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
     if not snapshot.key:
         return Manifest(snapshot.position, [])
-    return await client.read(snapshot.key, partial(decode_manifest, snapshot.position.store_id))
+    return await client.read(snapshot.key, snapshot.decode_manifest)
 
 
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:

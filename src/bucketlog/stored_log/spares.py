@@ -6,17 +6,17 @@ from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import Listed
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.encoding import FORMATS, Kind, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import is_end_mark
-from bucketlog.protocol.segments import encode_segment
 
 
 async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
     """MinIO fails every read of an object that has rotted, but still lists its ETag."""
     entry = await client.look_up(key)
-    return isinstance(entry, Listed) and is_etag_of(encode_segment(key, store_id, [frame])[1], entry.etag)
+    spares = (wrap(Kind.SEGMENT, store_id, frame.lineage, frame.data, format) for format in reversed(FORMATS))
+    return isinstance(entry, Listed) and any(is_etag_of(spare, entry.etag) for spare in spares)
 
 
 async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes:

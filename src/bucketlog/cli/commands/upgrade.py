@@ -33,6 +33,11 @@ async def upgrade(session: Session) -> None:
                 lines += ["These lose their leases:" if args.force else "It first waits for:", *_named(plan.holders)]
         names = ", ".join(plan.stopped_schedules[:_MOST_NAMED])
         reminder = [f"Schedules such as {names} do not run until `bucketlog apply` stores them."] * bool(names)
+        if plan.waits_needlessly:
+            reminder.append(
+                "Its writes wait for their spares, as a new store's here would not. Once it is upgraded, "
+                "`bucketlog wait-for-spares off` halves a lone write's time."
+            )
         if args.dry_run:
             return console.result(plan, *lines, *reminder)
         if is_due:
