@@ -78,9 +78,9 @@ other trace lists the two folders once.
 - **An unconfirmed release is a loss** (coda-02), so cancelling a task during its release would have refused the whole
   process, with no `LeaseLost` to say why. The async release is now shielded.
 - **A write may now meet a release that its own caller blocks,** as when a task calls `subprocess.run` while another
-  leaves a block. After a second the write asks the log: before the deadline, in one lineage, only the holder removes a
-  grant. A runner also closes the grant of a cancelled job, so a job's end needed
-  [more](bugs/fences-13-write-that-blocks-a-jobs-end.md).
+  leaves a block. The write asks the log. At first it reasoned that before the deadline only the holder removes a
+  grant. That needed [more](bugs/fences-13-write-that-blocks-a-jobs-end.md) for a job's end, and failed past the deadline,
+  so the holder now [states the release's ids](bugs/fences-20-loop-blocked-past-a-jobs-end.md).
 - **A label can be wrong, where a missing one is safe.** A `submit` that was looked up before the first lease started its
   worker with the label of whichever block came first, and another block's work then passed its lost lease. `Process.start`
   now knows a pool's worker by its target.

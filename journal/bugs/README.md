@@ -264,7 +264,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-17](fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | fixed |
 | [fences-18](fences-18-orphan-after-a-forgotten-loss.md) | a lost block's orphan with no variables can write once the loss is forgotten | fixed |
 | [fences-19](fences-19-exec-forgets-losses.md) | a holder that calls `exec` and takes a lease frees its unlabelled programs | fixed |
-| [fences-20](fences-20-loop-blocked-past-a-jobs-end.md) | a write on a loop that is blocked from a job's end until its deadline waits two minutes | open |
+| [fences-20](fences-20-loop-blocked-past-a-jobs-end.md) | a write on a loop that is blocked from a job's end until its deadline waits two minutes | fixed |
+| [fences-21](fences-21-orphan-of-a-holder-that-has-exited.md) | an orphan loses its way to an outer holder when the inner one exits | fixed |
 | [final-01](final-01-ctrl-c-beside-a-slow-reader.md) | Ctrl-C beside a slow reader drops the results of finished jobs | fixed |
 | [final-02](final-02-slow-failing-key-program.md) | a key program that fails slowly costs the whole timeout | fixed |
 | [final-03](final-03-ctrl-c-under-two-locks.md) | Ctrl-C misses a command under two locks | fixed |

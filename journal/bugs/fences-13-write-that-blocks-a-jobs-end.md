@@ -15,10 +15,8 @@ write can ask the log, as it does for `db.lease`. It waits for no lease that is 
 Tried: Believing the log at once, which would spare such a write its second of waiting. A test that closes the grant
 behind its holder's back then saved the write, so the holder keeps that second in which to report a loss.
 
-Cost: The task above takes 48 s, since it waits about a second for each job.
-
-Limit: A loop that stays blocked until the lease's deadline leaves the log unable to tell. A later write then waits two minutes, and is refused
-([fences-20](fences-20-loop-blocked-past-a-jobs-end.md)).
+Cost: The task above took 48 s, since it waited about a second for each job. [fences-20](fences-20-loop-blocked-past-a-jobs-end.md)
+has since removed that second.
 
 Test: `test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_commit` and
 `test_a_write_that_one_release_refuses_does_not_wait_for_another_that_it_blocks` in `tests/leases/test_unlabelled_programs.py`.

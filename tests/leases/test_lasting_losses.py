@@ -133,6 +133,35 @@ def test_an_orphan_is_refused_by_a_forgotten_loss_of_the_holder_above_its_own(ru
     assert run(main) == ["refused"]
 
 
+def test_an_orphan_is_refused_by_a_loss_above_its_holder_after_that_has_exited(run):
+    main = """
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease(name := f"x{len(sys.argv)}"):
+        if sys.argv[1:]:
+            os.system(orphan("gate"))
+        else:
+            subprocess.run([*PUT[:2], "inner"])
+            db.break_lease(name)
+            ask("gate")
+    """
+    assert run(main) == ["refused"]
+
+
+def test_a_child_that_is_forked_after_an_exec_does_not_take_the_earlier_losses_for_its_own(run):
+    main = """
+    if not sys.argv[1:]:
+        with lost_block():
+            pass
+        again()
+    db.forget_lost_leases()
+    if not os.fork():
+        with bucketlog.open() as own, own.lease("y"):
+            unlabelled()
+        os._exit(0)
+    os.wait()
+    """
+    assert run(main) == ["saved"]
+
+
 def test_a_loss_refuses_descendants_through_any_number_of_execs_until_it_is_forgotten(run):
     main = """
     if not sys.argv[1:]:

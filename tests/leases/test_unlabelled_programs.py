@@ -352,6 +352,65 @@ def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_c
     assert set(outcomes(main)) == {outcome}
 
 
+@pytest.mark.parametrize("holding", ["job", "block"])
+@pytest.mark.parametrize(("is_sent", "outcome"), [(True, "saved"), (False, "refused")])
+def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_that_release(outcomes, holding, is_sent, outcome):
+    main = f"""
+    import contextvars, time
+    from bucketlog.leases import holder, releases
+    commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {is_sent} else 3
+
+    async def commit_and_block(checkout, request, *args):
+        holder._commit_past_rewinds = commit
+        # From another context the same changes are not the holder's, as in a takeover.
+        context = None if {is_sent} else contextvars.Context()
+        decision = await asyncio.create_task(commit(checkout, request, *args), context=context)
+        time.sleep(6)  # the TTL
+        put()
+        if {is_sent}:  # it would wait for two minutes
+            unlabelled()
+        return decision
+
+    def work(job=None):
+        holder._commit_past_rewinds = commit_and_block
+
+    async def main():
+        async with bucketlog.aio.open() as inner:
+            if {holding == "job"}:
+                await inner.jobs.submit("job", id="j")
+                await inner.work({{"job": work}}, until_idle=True, ttl=6)
+            else:
+                async with inner.lease("x", ttl=6):
+                    work()
+
+    asyncio.run(main())
+    """
+    assert set(outcomes(main)) == {outcome}
+
+
+def test_a_write_that_has_blocked_a_runners_loop_from_a_jobs_end_until_its_deadline_is_saved(outcomes):
+    main = """
+    import time
+    from bucketlog.jobs.runner.custody import Custody
+    from bucketlog.leases import releases
+    commit_end, releases._LONGEST_WAIT_S = Custody._commit_end, 3
+
+    async def commit_end_and_block(*args):
+        await commit_end(*args)
+        time.sleep(7)  # past the TTL
+        put()
+
+    async def main():
+        async with bucketlog.aio.open() as inner:
+            await inner.jobs.submit("job", id="j")
+            await inner.work({"job": lambda job: None}, until_idle=True, ttl=6)
+
+    Custody._commit_end = commit_end_and_block
+    asyncio.run(main())
+    """
+    assert outcomes(main) == ["saved"]
+
+
 @ON_LINUX
 def test_a_command_that_is_handed_to_another_process_stays_under_its_ancestors_leases(outcomes, cli):
     cli.start("follow")
@@ -489,7 +548,8 @@ def test_processes_that_start_together_in_pid_namespaces_of_their_own_have_diffe
 
 def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):
     main = """
-    from bucketlog.leases import ancestry, holder_files
+    from bucketlog.leases import ancestry, holder_files, holder_limit
+    holder_limit.set_limit("no holder", 0)  # the test's own process may be one
     for _ in range(60):
         with db.lease("x"):
             path = holder_files.read_listing(ancestry.own_id()).path

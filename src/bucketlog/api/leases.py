@@ -38,7 +38,7 @@ class LeaseBlock:
                 yield
             finally:
                 held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
-                self._block.release = Release.of(held)
+                self._block.note_release(Release.of(held))
 
     async def release(self, has_returned: bool) -> None:
         """Only a release that the log has confirmed lets the block's work go."""

@@ -8,6 +8,8 @@ from contextlib import suppress
 from contextvars import ContextVar, Token
 from typing import TYPE_CHECKING, NamedTuple, Protocol, runtime_checkable
 
+from msgspec.structs import replace
+
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, LeaseLost
 from bucketlog.job_clock import JobClock, current_clock
@@ -29,10 +31,17 @@ Scope = tuple[object, str]  # a process and a store. The process is None, unless
 
 
 @runtime_checkable
+class _Held(Protocol):
+    """A lease that this process holds."""
+
+    on_change: Callable[[], object]
+    closing_ids: tuple[bytes, ...]
+
+
+@runtime_checkable
 class _Suspendable(Protocol):
     """A job's lease, or one taken in a job."""
 
-    on_change: Callable[[], object]
     is_suspended: bool
     has_ended: bool
 
@@ -42,12 +51,13 @@ class Block:
 
     def __init__(self, checkout: Checkout, fence: Fence | None, scope: Scope) -> None:
         self.scope, self.fence = scope, fence
+        self._held = fence if fence and isinstance(fence, _Held) else None
         self.clock: JobClock | None = None
         self.pid = os.getpid()
         self.is_open = True
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
-        self.release: Release | None = None  # once the log can show how it ends
-        self.release_in_log: Release | None = None  # as one write has found, which spares the next its wait
+        self._release: Release | None = None  # once the log can show how it ends
+        self.is_released_in_log = False  # as one write has found, which spares the next its wait
         self.loss = 0  # its number, if it has ended as one
         self._period, self._runner = 0, origin.get().runner
         self._ending = self._ending_if_held = BlockEnding.NONE
@@ -78,8 +88,8 @@ class Block:
                     f"Let this process write in {' or '.join(FOLDERS)}."
                 ) from error
             _begin_period(self.scope, self._period)
-        if isinstance(self.fence, _Suspendable):
-            self.fence.on_change = self._note_change
+        if self._held:
+            self._held.on_change = self._note_change
 
     def end(self, error: BaseException | None) -> None:
         """Its work stays bound until `settle`, since only the log knows whether the lease is still held."""
@@ -96,8 +106,14 @@ class Block:
                     self._note.await_ending()
             self._note_change()
 
+    @property
+    def release(self) -> Release | None:
+        """The ids are read first: a runner takes back its word before it closes a cancelled job's grant."""
+        ids, release = self._held.closing_ids if self._held else (), self._release
+        return release and replace(release, write_ids=ids)
+
     def note_release(self, release: Release | None) -> None:
-        self.release = release
+        self._release = release
         self._note_change()
 
     def settle(self, was_held: bool) -> None:
@@ -167,6 +183,8 @@ class Block:
             if was_lost and not self._is_forgotten:  # first, so that a write finds either the block or its loss
                 self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._period, self._runner)
             del held_blocks[self]
+            if self._held:  # a cycle would keep the checkout until the next garbage collection
+                self._held.on_change = lambda: None
             with suppress(OSError):
                 if self.loss:
                     _publish(self.scope, _latest_loss(self.scope))
@@ -346,8 +364,8 @@ def not_opted_out(blocks: list[Block]) -> list[Block]:
 
 
 def _in_forked_child() -> None:
-    global _changing
-    _changing = threading.RLock()
+    global _changing, _left_by_exec
+    _changing, _left_by_exec = threading.RLock(), []
     for block in held_blocks:
         block.disown()
     held_blocks.clear()

@@ -64,7 +64,7 @@ class _Borrowed(BorrowedFence):
 
     @property
     def _is_released(self) -> bool:
-        return (release := self._release) is not None and release is self.block.release_in_log
+        return self._release is not None and self.block.is_released_in_log
 
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
@@ -91,8 +91,8 @@ class _Borrowed(BorrowedFence):
             while self.block.is_releasing and not (self._is_released or wait.is_over):
                 if wait.is_still_granted and self._passes():
                     break
-                if await wait.finds(release := self._release):
-                    self.block.release_in_log = release
+                if await wait.finds(self._release):
+                    self.block.is_released_in_log = True
         finally:
             self.is_waiting = False
         self._drop_if_let_go()

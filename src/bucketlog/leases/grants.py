@@ -134,6 +134,13 @@ def closing(grant: Grant, extra: Request | None = None) -> Request:
     return replace(request, fences=[*request.fences, (grant.key, grant.generation)])
 
 
+def is_closing(request: Request, grant: Grant) -> bool:
+    """Of a holder's own requests. A large one's changes are in its attachment."""
+    return (grant.key, grant.generation) in request.fences and bool(
+        request.attachment or grant.key in request.writes.keys
+    )
+
+
 def breaking(grant: Grant, author: str, message: str) -> Request:
     """The grant stays, under a generation that nobody holds."""
     terms = Terms(grant.token, grant.last_round, grant.ttl_s, grant.holder, grant.pid, grant.granted_at, author)

@@ -3,20 +3,20 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from enum import Enum, auto
 from typing import Protocol
 
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop
+from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop, witnessed_by
 from bucketlog.environment import Moment
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClockState
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
 from bucketlog.leases.fences import borrowers
-from bucketlog.leases.grants import Grant, Terms, closing, describe, lease_lost, read_grant
+from bucketlog.leases.grants import Grant, Terms, closing, describe, is_closing, lease_lost, read_grant
 from bucketlog.leases.heartbeat import Heartbeat, Renewal
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
@@ -88,6 +88,8 @@ class HeldLease:
         self._lapsed: LapsedRenewal | None = None
         self.is_awaited = False  # should it lapse, work waits for it to be replaced
         self.was_lost_at_end = False  # which only its release found out
+        self.closing_ids: tuple[bytes, ...] = ()  # of the writes by which it closes its grant, unless it was lost first
+        self.on_change: Callable[[], object] = lambda: None  # to those
 
     @property
     def generation(self) -> int:
@@ -220,10 +222,22 @@ class HeldLease:
         await self.wait_for_borrowers(self._checkout.timeout_s)
         before, self.state = self.state, LeaseState.CLOSING
         try:
-            yield
+            with self._noting_closing_ids():
+                yield
         finally:
             self.state = before
         await self.note_closed()
+
+    def _noting_closing_ids(self) -> AbstractContextManager[None]:
+        """Before anything is sent, since this loop may be blocked by the time that it lands."""
+
+        def note(id: bytes) -> bool:
+            if id and id not in self.closing_ids and not self.was_lost_at_end:
+                self.closing_ids += (id,)
+                self.on_change()
+            return True
+
+        return witnessed_by(note, only=lambda request: is_closing(request, self.grant))
 
     async def finish(self) -> None:
         """End work that has stopped. Raises `LeaseLost` unless the lease covered all of it."""
@@ -272,7 +286,7 @@ class HeldLease:
         finally:
             self.stop(_RELEASED)
         try:
-            with as_errand():
+            with as_errand(), self._noting_closing_ids():
                 await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
         except LeaseLost:
             self.state = LeaseState.CLOSED  # its heartbeat stays, since watchers of a broken grant count from that
@@ -296,7 +310,8 @@ class Tenure:
         self.changed = Signal()  # it was resumed or ended
         self._ended_by: str | None = None
         self.clock_state = JobClockState(runs_until=lease.env.now(), sound_until=-math.inf)
-        self.on_change: Callable[[], object] = lambda: None  # the same, or its clock was updated
+        self.on_change: Callable[[], object] = lambda: None  # the same, or its clock or `closing_ids` was updated
+        lease.on_change = lambda: self.on_change()
         self._tick()
 
     def clock(self, now: float) -> JobClockState:
@@ -335,6 +350,10 @@ class Tenure:
         return self.lease.generation
 
     @property
+    def closing_ids(self) -> tuple[bytes, ...]:
+        return self.lease.closing_ids
+
+    @property
     def has_ended(self) -> bool:
         return self._ended_by is not None
 
@@ -355,6 +374,7 @@ class Tenure:
 
     def resume(self, lease: HeldLease) -> None:
         former, self.lease, lease.is_awaited = self.lease, lease, not self.has_ended
+        lease.on_change = former.on_change
         former.stop_awaiting()
         self.changed.notify()
         self.on_change()

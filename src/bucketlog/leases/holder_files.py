@@ -1,6 +1,6 @@
 """The file in which a process lists the leases that its blocks hold or have lost, for all of its descendants.
 
-A process has one, from its first block on, whichever checkouts it uses. Each line is a change, so a block costs three
+A process has one, from its first block on, whichever checkouts it uses. Each line is a change, so a block costs a few
 small appends, and a reader never sees half of one. Only the log judges these leases: the file has no deadlines.
 """
 
@@ -189,8 +189,13 @@ class HolderFile:
             remove_note(Path(self._said.path))
         self._files, self._said, self._appended = [*self._files[-1:], file], self._said._replace(path=path), 0
 
+    @property
+    def _is_under_holder(self) -> bool:
+        return any(holder != self._holder for holder in self._said.periods_above)
+
     def _remove_if_empty(self) -> None:
-        if self._pid == os.getpid() and self._said.path and not self._said.can_refuse:
+        """Its limit replaced that of any holder above it, so only this file leads an orphan to those."""
+        if self._pid == os.getpid() and self._said.path and not (self._said.can_refuse or self._is_under_holder):
             remove_note(Path(self._said.path))
 
 

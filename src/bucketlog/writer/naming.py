@@ -11,9 +11,11 @@ from traceback import walk_tb
 
 from bucketlog.errors import Error, OutcomeUnknown, Unfinished
 from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
 from bucketlog.writer.calls import LoopRun, loop_runs, outside_any_call
+from bucketlog.writer.pending import Write
 
 _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
 _INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
@@ -100,15 +102,16 @@ def as_errand() -> Iterator[None]:
 
 
 @contextmanager
-def witnessed_by(tell: Callable[[bytes], bool]) -> Iterator[None]:
-    """For one commit that is made for another process. It is sent only under ids of which `tell` has said True.
+def witnessed_by(tell: Callable[[bytes], bool], only: Callable[[Request], bool] = lambda _: True) -> Iterator[None]:
+    """For a commit that others must be able to look up. It is sent only under ids of which `tell` has said True.
 
     Only the last of those can be saved. If the block ends knowing that it is not, `tell` is given an empty one.
     """
     writes: list[WriteState] = []
 
     def witness(write: WriteState) -> None:
-        if not write.id:  # one that has an id already only settles an earlier write
+        # One that has an id already only settles an earlier write.
+        if not write.id and isinstance(write, Write) and write.request and only(write.request):
             write.witness = tell
             writes.append(write)
 
