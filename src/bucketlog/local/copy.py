@@ -12,27 +12,25 @@ from weakref import WeakSet
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, release_free_memory
-from bucketlog.errors import Corrupt, Diverged
+from bucketlog.errors import Corrupt, DiskError, Diverged
 from bucketlog.local.compaction import Compactor
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
-from bucketlog.local.fold import fold
+from bucketlog.local.fold import fold, recounted_digest, with_tail_as_run
 from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read_membership
 from bucketlog.local.machine_cache import DOWNLOADS
-from bucketlog.local.merge import concatenate, merge
+from bucketlog.local.merge import concatenate
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
-from bucketlog.local.table_writer import write_run
-from bucketlog.local.tail import AnyLayer, Rounds, with_changes, with_rounds
-from bucketlog.local.view import LocalView, Tables, digest_of, require_digest
+from bucketlog.local.tail import AnyLayer, Rounds, with_rounds
+from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
 from bucketlog.local.workers import Stopped
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import END
 
 __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
@@ -274,7 +272,9 @@ class LocalCopy:
         `thorough` hashes every file and, unless `recount` is off, recomputes the digest from the records.
         """
         with closing(Files(self.folder, self.env)) as files:  # nothing cached can hide damage
-            files.consistently(lambda state: _check_files(files, state, thorough, thorough and recount))
+            files.consistently(
+                lambda state: _check_files(files, state, thorough, thorough and recount, self.files.closed)
+            )
 
     def check_digests(self) -> None:
         """The part of `check` that opens no table. It is enough before judging, since every read checks its block."""
@@ -331,9 +331,8 @@ class LocalCopy:
         and `PartRef.at_version` gives the parts' digests once the commit number is known.
         """
         table_set, stop = self.scratch(), stop or self.files.closed
-        tail = write_run(table_set, merge(layer.stream(b"", END) for layer in view.layers))
-        runs = [*view.tables.runs, *([tail] if tail else []), *imported]
-        parts = fold(table_set, Tables(view.tables.parts, runs), stop)
+        tables = with_tail_as_run(table_set, view)
+        parts = fold(table_set, Tables(tables.parts, [*tables.runs, *imported]), stop)
         if not imported:
             require_digest(total_digest(part.ref for part in parts), view.position.digest)
         return parts
@@ -353,7 +352,7 @@ def _indexed_count(newest: tuple[CopyState, LocalView] | None) -> int:
     return sum(layer.indexed_count for layer in newest[1].layers) if newest else 0
 
 
-def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool) -> None:
+def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool, stop: threading.Event) -> None:
     tables = files.tables(state)
     changes = [rounds.changes() for rounds in files.tail(state.base, state.position) if recount]
     for table in *tables.parts, *tables.runs:
@@ -362,5 +361,9 @@ def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool) 
     if thorough:
         files.database.check()
     if recount:
-        view = LocalView(state.status(""), tables, with_changes([], concatenate(changes)))
-        require_digest(digest_of(view), state.position.digest)
+        view = LocalView(state.status(""), tables)
+        try:
+            digest = recounted_digest(files.new_table_set(), tables, stop)
+        except DiskError:  # workers are given their ranges in files, and the disk may be full
+            digest = digest_of(view)
+        require_digest(digest_after(view, digest, concatenate(changes)), state.position.digest)

@@ -7,12 +7,13 @@ from itertools import pairwise
 from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.local.view import digest_of
+from bucketlog.local.fold import recounted_digest
 from bucketlog.protocol.frames import Frame, attachment_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
+from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_part
@@ -140,5 +141,6 @@ class _Inspection:
         """As a join would, then working out the digest from the records themselves."""
         checkout = self._checkout
         view = await checkout.view_at(head, head.index.snapshots[-1], head.position.round)
-        if await checkout.env.offload(partial(digest_of, view)) != head.position.digest:
+        recount = partial(recounted_digest, checkout.local.scratch(), view.tables)
+        if await in_thread(checkout, recount) != head.position.digest:
             raise Corrupt("with the rounds after it, its records do not add up to the log's digest")
