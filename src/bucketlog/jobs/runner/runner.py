@@ -6,7 +6,7 @@ import resource
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
-from typing import Any, Final
+from typing import Any, Final, TypeVarTuple
 
 from msgspec.structs import replace
 
@@ -52,6 +52,8 @@ from bucketlog.protocol.records import Entry, version_of
 from bucketlog.supervisor.renewer.handle import use_renewer
 from bucketlog.tasks import call_on, start_lazily, stop
 from bucketlog.threads import waits_for_threads
+
+Ts = TypeVarTuple("Ts")
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
@@ -339,7 +341,7 @@ class Runner:
         if (call := orders.get(keys.ROLL_CALL)) and call[1] > self._answered and _ANSWERING not in self._tasks:
             about = roll_call.Answer(name, self._board.capabilities.hash, len(self._slots), self._is_leaving)
             self._answered = call[1]
-            self._start(_ANSWERING, roll_call.answer, self._checkout, call, about)
+            self._start(_ANSWERING, roll_call.answer, self._checkout.client, call, about)
 
     async def _work_from(self, offer: Offer) -> None:
         """Claim the job, and run it and each whose claim a completion carries."""
@@ -516,7 +518,7 @@ class Runner:
             request = Request(ledger.writes_of(dict.fromkeys(slots)), message="runner leaves")
             await self._checkout.commit(request, timeout_s=_LEAVING_TIMEOUT_S)
 
-    def _start(self, purpose: object, work: Callable[..., Coroutine[Any, Any, Any]], *arguments: object) -> None:
+    def _start(self, purpose: object, work: Callable[[*Ts], Coroutine[Any, Any, Any]], *arguments: *Ts) -> None:
         if purpose not in self._tasks:
             self._tasks[purpose] = start_lazily(self._supervise(purpose, work, arguments))
 
