@@ -146,14 +146,19 @@ class Published:
         self.log.feed(self.source, rounds)
 
     def snapshot(self, parts=None, reset_commit=0):
-        refs = []
-        for part in self.source.folded_parts(self.source.view()) if parts is None else parts:
-            refs.append(replace(part.ref, key=f"parts/{part.ref.checksum.hex()}"))
-            self.objects[refs[-1].key] = part.read()
-        self.manifest = Manifest(self.log.position, refs)
-        key = f"snapshots/{len(self.snapshots)}"
-        self.objects[key] = self.manifest.encode()
-        self.snapshots.append(SnapshotRef(key, self.log.position, self.manifest.size, reset_commit))
+        refs = self.upload(self.source.folded_parts(self.source.view()) if parts is None else parts)
+        self.publish(Manifest(self.log.position, refs), reset_commit)
+
+    def upload(self, tables):
+        refs = [replace(table.ref, key=f"parts/{table.ref.checksum.hex()}") for table in tables]
+        self.objects |= {ref.key: table.read() for ref, table in zip(refs, tables, strict=True)}
+        return refs
+
+    def publish(self, manifest, reset_commit=0):
+        self.manifest, key = manifest, f"snapshots/{len(self.snapshots)}"
+        self.objects[key] = manifest.encode()
+        snapshot = SnapshotRef(key, self.log.position, manifest.size, reset_commit, layer_bytes=manifest.layer_bytes)
+        self.snapshots.append(snapshot)
 
     def head(self):
         for key, payload in self.log.attachments.items():

@@ -1,6 +1,6 @@
-"""A second copy of the records, built beside the live one from a snapshot's parts and the rounds after it."""
+"""A second copy of the records, built beside the live one from parts, layers and rounds."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,38 +15,53 @@ from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.table import Table, has_checksum
 from bucketlog.local.table_set import SHELVES
+from bucketlog.local.table_writer import moving_digest
 from bucketlog.local.tail import Rounds
-from bucketlog.local.view import LocalView, Tables, digest_after
+from bucketlog.local.view import LocalView, Tables, digest_after, require_digest
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import digest_bytes
 
 
 class StagedCopy:
-    """Get each of `wanted` by `adopt` or `save`, `apply` the rounds, then take its `view` or `publish` it.
+    """Get each of `wanted` by `adopt` or `save`, `apply` rounds and `overlay` layers, then `view` or `publish` it.
 
-    Every method blocks. Parts may arrive from several threads, while another applies rounds other than a reset.
+    Every method blocks. Tables may arrive from several threads, while another applies rounds other than a reset.
     """
 
-    def __init__(self, local: LocalCopy, snapshot: SnapshotRef, parts: Sequence[PartRef]) -> None:
+    def __init__(
+        self,
+        local: LocalCopy,
+        snapshot: SnapshotRef,
+        parts: Sequence[PartRef],
+        runs: Sequence[PartRef] = (),
+        folded_round: int | None = None,
+    ) -> None:
+        """`folded_round` is where the parts stand, if that is before the snapshot."""
         self._local = local
         self._files = local.files
-        self._awaits_reset = bool(snapshot.reset_commit)
-        self.wanted = [part.at_version(snapshot.reset_commit) for part in parts]
-        if not self._awaits_reset and total_digest(self.wanted) != snapshot.position.digest:
+        self.awaits_reset = bool(snapshot.reset_commit)
+        self._last_layer: list[Table] = []  # which has yet to be given its digest
+        self._part_refs, runs = ([ref.at_version(snapshot.reset_commit) for ref in refs] for refs in (parts, runs))
+        self._digest = total_digest([*self._part_refs, *runs])  # of the parts and `_runs`
+        if not self.awaits_reset and self._digest != snapshot.position.digest:
             raise _bad_snapshot()
         self.position = snapshot.position
-        self._snapshot_round = snapshot.position.round
+        self._folded_round = snapshot.position.round if folded_round is None else folded_round
         with disk_errors(local.folder):
             keep_from_git(local.folder)  # `git clean` may have taken all but the folder
         self._part_set, self._run_set = self._files.new_table_set(), self._files.new_table_set()
-        self._parts: dict[PartRef, Table] = {}
-        self._runs: list[Table] = []
-        self._digest = total_digest(self.wanted)  # of the parts and runs
+        self._sorted_set = self._files.new_table_set()  # apart, since a run of rounds can have a layer's very bytes
+        self._homes = dict.fromkeys(self._part_refs, self._part_set)
+        self._obtained: dict[PartRef, Table] = {}
+        self.want(runs)
+        self._runs = [Table(self._run_set, ref) for ref in runs]
         self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
         self._recent: list[Frame] = []
         self._downloads = PartPool(local.folder / DOWNLOADS, 0o777)  # the checkout's folder says who may enter
-        self._cache = machine_cache(local.env, local.folder) if parts else None
+        self._cache = machine_cache(local.env, local.folder)
         self._pools = [self._downloads, *([self._cache] if self._cache else [])]
         self.claims = self._pools[-1]  # `adopt` will find what the holder of a claim here downloads
         self._held: dict[tuple[bytes, int], Table] = {}
@@ -54,11 +69,40 @@ class StagedCopy:
             if state := self._files.database.state():
                 self._held = {part.ref.content: part for part in self._files.tables(state).parts}
 
+    @classmethod
+    def of_live_copy(cls, local: LocalCopy) -> "StagedCopy":
+        """One that begins with the copy's own records."""
+
+        def build(state: CopyState) -> StagedCopy:
+            tables = local.files.tables(state)
+            parts, runs = ([table.ref for table in kind] for kind in (tables.parts, tables.runs))
+            require_digest(tables.digest, state.base.digest)
+            stage = cls(local, SnapshotRef("", state.base, 0), parts, runs, state.folded_round)
+            for table in *stage._part_set.take(tables.parts), *stage._run_set.take(tables.runs):
+                stage._obtained[table.ref] = table
+            for rounds in local.files.tail(state.base, state.position):
+                stage.apply(rounds.frames, rounds.attachments)
+            return stage
+
+        return local.files.consistently(build)
+
+    @property
+    def wanted(self) -> list[PartRef]:
+        return [ref for ref in self._homes if ref not in self._obtained]
+
+    def want(self, runs: Iterable[PartRef]) -> None:
+        """For a later `overlay`. Two layers may have the same file."""
+        new = {ref.checksum: ref for ref in runs}
+        for ref in self._homes:
+            new.pop(ref.checksum, None)
+        self._homes |= dict.fromkeys(new.values(), self._run_set)
+
     def _sources(self, ref: PartRef) -> list[tuple[Path, PartRef]]:
-        """Where this machine may hold the part: in a pool or table set, or as other bytes with the same records."""
+        """Where this machine may hold the table: in a pool or table set, or as another part with the same records."""
+        home = self._homes[ref]
         folders = [*(pool.folder for pool in self._pools), *entries(self._local.folder / SHELVES)]
-        sources = [(folder / ref.checksum.hex(), ref) for folder in folders if folder != self._part_set.path]
-        if twin := self._held.get(ref.content):
+        sources = [(folder / ref.checksum.hex(), ref) for folder in folders if folder != home.path]
+        if home is self._part_set and (twin := self._held.get(ref.content)):
             sources.append((twin.path, twin.ref))
         return [(path, found) for path, found in sources if path.exists()]
 
@@ -68,10 +112,10 @@ class StagedCopy:
         require_room(self._local.env, self._local.folder, missing)
 
     def adopt(self, ref: PartRef) -> bool:
-        """Take the part from this machine, if a file here passes its checksum."""
+        """Take the table from this machine, if a file here passes its checksum."""
         with disk_errors(self._local.folder):
             for source, found in self._sources(ref):
-                target = self._part_set.path_of(found)
+                target = self._homes[ref].path_of(found)
                 with suppress(OSError):
                     link(source, target)
                     if has_checksum(target, found):
@@ -84,7 +128,7 @@ class StagedCopy:
 
     def save(self, ref: PartRef, data: bytes) -> None:
         """`data` must have passed its checksum."""
-        path = self._part_set.path_of(ref)
+        path = self._homes[ref].path_of(ref)
         require_room(self._local.env, self._local.folder, len(data))
         with disk_errors(path):
             path.write_bytes(data)
@@ -93,28 +137,51 @@ class StagedCopy:
     def sync(self, ref: PartRef) -> None:
         """Start on what `publish` would otherwise wait for."""
         with disk_errors(self._local.folder):
-            sync(self._parts[ref].path)
+            sync(self._obtained[ref].path)
 
     def _accept(self, ref: PartRef, found: PartRef) -> None:
-        self._parts[ref] = table = Table(self._part_set, found)
+        self._obtained[ref] = table = Table(self._homes[ref], found)
         if found is ref:
             for pool in self._pools:
                 pool.offer(table.path, ref)
 
     def _tables(self) -> Tables:
-        return Tables([self._parts[ref] for ref in self.wanted], list(self._runs))
+        return Tables([self._obtained[ref] for ref in self._part_refs], [*self._runs, *self._last_layer])
+
+    def overlay(self, layer: Sequence[PartRef], end: Position, *, is_reset: bool) -> None:
+        """Go to `end` by a layer that has every change on the way. A reset's own must be followed by its round."""
+        if self.awaits_reset or end.round < self.position.round:
+            raise _bad_snapshot()
+        self._flush()
+        self._last_layer = [Table(self._run_set, ref) for ref in layer]
+        self.position, self._recent, self.awaits_reset = end, [], is_reset
+        if not is_reset:
+            self._settle_last_layer(self._digest_with_last_layer(), end.digest)
+
+    def _digest_with_last_layer(self) -> bytes:
+        moved = total_digest(table.ref for table in self._last_layer)
+        return digest_bytes(int.from_bytes(self._digest) + int.from_bytes(moved))
+
+    def _settle_last_layer(self, found: bytes, expected: bytes) -> None:
+        """Its digest counts from where it began, and this copy may have had some of its changes already."""
+        if found != expected and not self._last_layer:
+            raise _bad_snapshot()
+        self._last_layer = moving_digest(self._last_layer, int.from_bytes(expected) - int.from_bytes(found))
+        self._digest = self._digest_with_last_layer()
+        self._runs, self._last_layer = [*self._runs, *self._last_layer], []
 
     def apply(self, frames: Sequence[Frame], attachments: Mapping[str, bytes]) -> None:
         require_chained(frames)
         if frames and not frames[0].follows(self.position):
             raise _bad_snapshot()
         for frame in frames:
-            if frame.is_reset != self._awaits_reset:
+            if not frame.is_reset if self.awaits_reset else frame.needs_snapshot:
                 raise _bad_snapshot()
             rounds = Rounds.of([frame], attachments)
-            if self._awaits_reset:
-                self._check_reset(rounds)
-                self._awaits_reset = False
+            if self.awaits_reset:  # no position vouches for a reset's snapshot, but the reset's own digest does
+                before = LocalView(CopyStatus(self.position, "", None), self._tables())
+                self._settle_last_layer(digest_after(before, before.tables.digest, rounds.changes()), frame.digest)
+                self.awaits_reset = False
             self._backlog.extend(rounds)
             self._backlog_changes += frame.change_count + 1
             self._backlog_bytes += rounds.expanded_bytes
@@ -124,21 +191,15 @@ class StagedCopy:
             self.position = frames[-1].position(self.position.store_id)
             self._recent = [*self._recent, *frames][-self._local.env.tuning.kept_rounds :]
 
-    def _check_reset(self, reset: Rounds) -> None:
-        """No position vouches for a reset's snapshot, but the reset's own digest does."""
-        before = LocalView(CopyStatus(self.position, "", None), self._tables())
-        if digest_after(before, self._digest, reset.changes()) != reset.frames[0].digest:
-            raise _bad_snapshot()
-
     def _flush(self) -> None:
         if self._backlog.frames:
-            self._runs += run_of(self._run_set, self._backlog, self._digest, None)
+            self._runs += run_of(self._sorted_set, self._backlog, self._digest, None)
             self._digest = self._backlog.frames[-1].digest
         self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
 
     def view(self) -> LocalView:
         """The staged records. Its files stay while it is referenced."""
-        if self._awaits_reset:
+        if self.awaits_reset:
             raise _bad_snapshot()
         self._flush()
         tables = self._tables()
@@ -177,7 +238,7 @@ class StagedCopy:
                     return False
                 sizes = {"tail_changes": later.change_count, "tail_bytes": later.expanded_bytes}
                 state = replace(held, parts=state.parts, runs=state.runs, base=self.position, **sizes)
-            folded = self._snapshot_round
+            folded = self._folded_round
             purged = held.purged_round if held else min([folded, *(frame.round - 1 for frame in recent[:1])])
             state = replace(state, folded_round=folded, purged_round=min(purged, folded))
             added = Rounds([*recent, *later.frames], later.attachments)

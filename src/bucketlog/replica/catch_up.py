@@ -1,25 +1,32 @@
-"""Brings a local copy up to one version of `head`, by the cheaper of replay and restore."""
+"""Brings a local copy up to one version of `head`, by the cheapest of the log, layers and parts."""
 
 import asyncio
+import math
 from collections.abc import Iterator
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from itertools import count
+from typing import TYPE_CHECKING
 
-from bucketlog.bucket.client import BucketClient, logger
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.errors import Corrupt, Diverged, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.replica.routes import Routes
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
 
+if TYPE_CHECKING:
+    from bucketlog.replica.planner import Planner
+
 # A byte of log must be decoded and sorted; a byte of snapshot is only hashed and written.
 # The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.
 _REPLAY_COST_PER_BYTE = 16
+_BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further away, bytes are paid for
 _FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
 _BATCH_ATTACHED_BYTES = 8 << 20
@@ -69,19 +76,41 @@ class CatchUp:
                 await self._client.env.offload(partial(self._local.compact, quick=True))
 
     async def reach(self, held: Position, head: Head, confirmation: Confirmation) -> None:
-        if self._restore_is_cheaper(held, head):
+        cost = self._replay_cost(held, head) - self._client.env.tuning.replay_bias_bytes
+        planner = self._planner(head) if cost > 0 else None
+        if planner and await planner.can_beat(held, cost):
             await self.require_prefix(held, head)
         elif await self._replay(held, head):
             self._local.confirm(confirmation)
             self._tailfuls = 0.0
             return
-        await self.restore(head, confirmation)
+        await self.restore(head, confirmation, held=held, planner=planner)
 
-    async def restore(self, head: Head, confirmation: Confirmation, *, repair: bool = False) -> None:
+    async def restore(
+        self,
+        head: Head,
+        confirmation: Confirmation,
+        *,
+        repair: bool = False,
+        held: Position | None = None,
+        planner: "Planner | None" = None,
+    ) -> None:
+        """A layer of the log is only a short cut. It goes round one that is lost, and a repair trusts none."""
         from bucketlog.replica.restore import restore
 
-        client, local, progress, limit = self._client, self._local, self.progress, self.limit_bytes_per_s
-        await restore(client, local, head, confirmation, repair=repair, progress=progress, limit_bytes_per_s=limit)
+        planner, limit = planner or self._planner(head), self.limit_bytes_per_s
+        run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
+        try:
+            await run(plan=await planner.plan(held, only_resets=repair), repair=repair, limit_bytes_per_s=limit)
+        except (Missing, DamagedObject):
+            if repair or all(snapshot.is_base for snapshot in head.index.snapshots):
+                raise
+            await run(plan=await planner.plan(held, only_resets=True), limit_bytes_per_s=limit)
+
+    def _planner(self, head: Head) -> "Planner":
+        from bucketlog.replica.planner import Planner  # most commands never need it
+
+        return Planner(self._client, self._local, self._objects, head, self._cost_per_log_byte)
 
     async def fetch_ahead(self, key: str, store_id: bytes) -> None:
         """An attachment, or the parts of a manifest."""
@@ -167,19 +196,19 @@ class CatchUp:
             checking.cancel()
         return None
 
-    def _restore_is_cheaper(self, held: Position, head: Head) -> bool:
-        snapshots = head.index.snapshots
+    @property
+    def _cost_per_log_byte(self) -> int:
+        is_beside = self._client.distance_s <= _BESIDE_S and self._client.latency_s <= _FULL_LINK_S
+        return _REPLAY_COST_PER_BYTE if is_beside else 1
+
+    def _replay_cost(self, held: Position, head: Head) -> float:
+        """Of the log up to the newest snapshot. It is infinite if no replay can get there."""
+        snapshots, routes = head.index.snapshots, Routes(head.index, {}, self._cost_per_log_byte)
         rewinds = {lineage.commit for lineage in head.index.lineages if lineage.cause == "rewind"}  # may be small
         resets = {snapshot.reset_commit for snapshot in snapshots if snapshot.position.round >= held.round}
-        if resets - {0, *rewinds}:
-            return True
-        if held.round < snapshots[0].position.round and held.round + 1 < head.index.first_round:
-            return True
-        later = [snapshot for snapshot in snapshots if snapshot.position.round >= held.round] or snapshots[-1:]
-        spared_bytes = snapshots[-1].position.log_bytes - held.log_bytes
-        spared_bytes += snapshots[-1].attached_bytes - later[0].attached_bytes  # at least
-        cost_per_byte = 1 if self._client.latency_s > _FULL_LINK_S else _REPLAY_COST_PER_BYTE
-        return spared_bytes * cost_per_byte > snapshots[-1].size + self._client.env.tuning.replay_bias_bytes
+        if resets - {0, *rewinds} or not routes.has_log_after(held):
+            return math.inf
+        return routes.replay_cost(held, snapshots[-1].position)
 
     async def _replay(self, held: Position, head: Head) -> bool:
         """False on meeting a reset that only a restore can pass."""

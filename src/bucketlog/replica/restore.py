@@ -1,10 +1,10 @@
 """Builds a copy of the records from a snapshot and the rounds after it."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from functools import partial
-from typing import Final
+from typing import Final, NamedTuple
 
 from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.errors import Corrupt
@@ -13,6 +13,7 @@ from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest
+from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import download_once
 from bucketlog.stored_log.snapshots import read_manifest, read_part
@@ -23,23 +24,34 @@ _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
 _CLAIM_SILENCE_S: Final = 4.0
 
 
+class Plan(NamedTuple):
+    """The records that a restore starts from, and the layers that it takes in place of stretches of the log."""
+
+    start: Callable[[], Awaitable[StagedCopy]]
+    overlays: Sequence[Overlay] = ()
+
+
 async def restore(
     client: BucketClient,
     local: LocalCopy,
     head: Head,
     confirmation: Confirmation | None,
     *,
+    plan: Plan | None = None,
     repair: bool = False,
     progress: Progress | None = None,
     limit_bytes_per_s: float | None = None,
 ) -> None:
     """Bring the copy to `head.position` in one step, unless it has passed that meanwhile.
 
+    Without a plan, it starts from the newest snapshot.
     `repair` replaces the files even of a copy that is current, or whose state is unreadable.
     Raises `Missing` when it should be tried again with a newer head.
     """
     offload = client.env.offload
-    stage = await _stage(client, local, head, head.index.snapshots[-1], None, progress, limit_bytes_per_s)
+    start, overlays = plan or Plan(partial(stage_of, client, local, head.index.snapshots[-1]))
+    stage = await start()
+    await _advance(client, stage, head, None, overlays, progress, limit_bytes_per_s)
     if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
         if repair:
             raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
@@ -51,11 +63,19 @@ async def restore(
     await offload(local.sweep)
 
 
+async def stage_of(client: BucketClient, local: LocalCopy, snapshot: SnapshotRef) -> StagedCopy:
+    manifest = await read_manifest(client, snapshot)
+    folded_round = manifest.layers[0].after_round if manifest.layers else None
+    tables = manifest.parts, manifest.layer_tables
+    return await client.env.offload(partial(StagedCopy, local, snapshot, *tables, folded_round))
+
+
 async def fetch_parts(client: BucketClient, local: LocalCopy, key: str) -> None:
-    """Those of a manifest that no `head` lists yet. They stay where a restore will find them."""
+    """What a follower needs of a reset that no `head` lists yet. It stays where a restore will find it."""
     manifest = await client.read(key, partial(decode_manifest, local.files.state().position.store_id))
     snapshot = SnapshotRef(key, manifest.position, manifest.size, manifest.position.commit + 1)
-    stage = await client.env.offload(partial(StagedCopy, local, snapshot, manifest.parts))
+    tables = ([], manifest.layers[-1].tables) if manifest.layers else (manifest.parts, [])
+    stage = await client.env.offload(partial(StagedCopy, local, snapshot, *tables))
     await client.env.offload(stage.require_room)
     await run_all(_Download(client, stage, None, None).lanes())
 
@@ -65,43 +85,48 @@ async def view_at(client: BucketClient, local: LocalCopy, head: Head, snapshot: 
 
     Its files are deleted once the view is no longer referenced.
     """
-    stage = await _stage(client, local, head, snapshot, round)
+    await _advance(client, stage := await stage_of(client, local, snapshot), head, round)
     view = await client.env.offload(stage.view)
     await client.env.offload(stage.release_downloads)
     return view
 
 
-async def _stage(
+async def _advance(
     client: BucketClient,
-    local: LocalCopy,
+    stage: StagedCopy,
     head: Head,
-    snapshot: SnapshotRef,
     through: int | None,
+    overlays: Sequence[Overlay] = (),
     progress: Progress | None = None,
     limit_bytes_per_s: float | None = None,
-) -> StagedCopy:
+) -> None:
     offload = client.env.offload
-    manifest = await read_manifest(client, snapshot)
-    stage = await offload(partial(StagedCopy, local, snapshot, manifest.parts))
+    overlays = [overlay for overlay in overlays if overlay.reached_round > stage.position.round]
+    stage.want(table for overlay in overlays for table in overlay.tables)
     await offload(stage.require_room)
     download = _Download(client, stage, progress, limit_bytes_per_s)
 
-    async def replay() -> None:
-        async with aclosing(read_rounds(client, head, snapshot.position.round, through)) as batches:
+    async def replay(through: int | None) -> None:
+        async with aclosing(read_rounds(client, head, stage.position.round, through)) as batches:
             async for frames in batches:
                 attachments = await read_attachments(client, head.position.store_id, frames)
                 await offload(partial(stage.apply, frames, attachments))
 
-    if snapshot.reset_commit:  # checking a reset reads the parts
+    async def follow_route() -> None:
+        for overlay in overlays:
+            await replay(overlay.from_round)
+            await offload(partial(stage.overlay, overlay.tables, overlay.end, is_reset=overlay.is_reset))
+        await replay(through)
+
+    if stage.awaits_reset or any(overlay.is_reset for overlay in overlays):  # passing a reset reads the tables
         await run_all(download.lanes())
-        await replay()
+        await follow_route()
     else:
-        await run_all([*download.lanes(), replay()])
-    if through is None and stage.position != head.position:
+        await run_all([*download.lanes(), follow_route()])
+    if through is None and stage.position.round <= head.position.round and stage.position != head.position:
         raise Corrupt(
             "The bucket's snapshot and rounds do not lead to its head", advice="Run `bucketlog verify --bucket`."
         )
-    return stage
 
 
 class _Download:

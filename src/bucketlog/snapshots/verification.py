@@ -107,9 +107,9 @@ class _Inspection:
 
     async def _manifest(self, snapshot: SnapshotRef, parts: dict[str, PartRef]) -> None:
         manifest = await read_manifest(self._client, snapshot)
-        if not snapshot.reset_commit and total_digest(manifest.parts) != snapshot.position.digest:
+        if not snapshot.reset_commit and total_digest(manifest.tables) != snapshot.position.digest:
             raise Corrupt("its parts do not add up to the log's digest")
-        parts.update({part.key: part for part in manifest.parts})
+        parts.update({part.key: part for part in manifest.tables})
 
     async def _segment(self, head: Head, ref: SegmentRef) -> None:
         frames = await read_segment(self._client, self._checkout.store_id, ref)
