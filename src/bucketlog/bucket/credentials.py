@@ -16,6 +16,7 @@ from typing import ClassVar, Literal
 import msgspec
 from msgspec.structs import astuple, replace
 
+from bucketlog.bucket.early_keys import EarlyRun, take_early_run
 from bucketlog.bucket.identity import identity_digest
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.login_wait import LoginWait
@@ -85,6 +86,9 @@ class _ProgramKeys(msgspec.Struct, rename="pascal"):
     secret_access_key: str
     session_token: str | None = None
     expiration: str | None = None
+
+    def credentials(self, expires: float) -> Credentials:
+        return Credentials(self.access_key_id, self.secret_access_key, self.session_token or "", expires)
 
 
 class _Held(msgspec.Struct, frozen=True):
@@ -159,9 +163,12 @@ class Resolver:
         self._of_other_buckets[place] = settings
         return settings, own[1]
 
-    def has_current_keys(self) -> bool:
+    def has_current_keys(self, printed: bytes = b"") -> bool:
         """False if a new process might get another's, as after a new login. They are then looked up again."""
         self._take_newest()
+        if printed and (held := self._held):
+            with suppress(ValueError):
+                return msgspec.json.decode(printed, type=_ProgramKeys).credentials(held.expires) == held
         if not self.renewable or self._identity == (identity := identity_digest(self._environ)) != "":
             return True
         if identity and self._identity is not None:
@@ -330,13 +337,25 @@ class Resolver:
         from dateutil.parser import parse  # type: ignore[import-untyped]  # botocore reads dates with it too
 
         try:
-            output = await self._output_of(shlex.split(command), self._environ, subprocess.DEVNULL)
+            run = take_early_run(words := shlex.split(command))
+            output = await (self._finish(run) if run else self._output_of(words, self._environ, subprocess.DEVNULL))
             keys = msgspec.json.decode(output, type=_ProgramKeys)
             expires = parse(keys.expiration).timestamp() if keys.expiration else math.inf
-            return _Found(Credentials(keys.access_key_id, keys.secret_access_key, keys.session_token or "", expires))
+            return _Found(keys.credentials(expires))
         except (OSError, subprocess.SubprocessError, ValueError, OverflowError) as error:
             problem = "no AWS credentials: the custom-process provider failed; `aws sts get-caller-identity` shows why"
             return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError), source=_PROGRAM)
+
+    async def _finish(self, run: EarlyRun) -> bytes:
+        try:
+            for _ in range(round(LOOKUP_TIMEOUT_S / _READ_STEP_S)):
+                if await self._env.offload(lambda: run.wait(_READ_STEP_S)):
+                    break
+        finally:
+            run.kill()
+        if run.exit_code != 0:
+            raise subprocess.SubprocessError
+        return run.output
 
     async def _output_of(self, command: list[str], environ: Mapping[str, str], stderr: int | None = None) -> bytes:
         stdin = None if os.isatty(0) else subprocess.DEVNULL  # a source may ask for a code, but not eat piped records

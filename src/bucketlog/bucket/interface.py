@@ -132,8 +132,8 @@ class Bucket(Protocol):
     def keys_and_settings(self) -> object:
         """Only to compare: it changes when a new `twin` would start with others."""
 
-    def has_current_keys(self) -> bool:
-        """Whether a request could be signed without waiting for keys."""
+    def has_current_keys(self, printed: bytes = b"") -> bool:
+        """Whether a new process would get the same. `printed` is the output of its `credential_process`, if any."""
 
     def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
         """Meanwhile a program that fails to give keys is run again after that long at most."""

@@ -112,8 +112,8 @@ class S3Bucket:
     def keys_and_settings(self) -> object:
         return self.keys, self.settings
 
-    def has_current_keys(self) -> bool:
-        return self._resolver.has_current_keys()
+    def has_current_keys(self, printed: bytes = b"") -> bool:
+        return self._resolver.has_current_keys(printed)
 
     def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
         return self._resolver.login_wait.pausing_at_most(seconds)

@@ -1,6 +1,8 @@
 """Runs another process's command in this one's open checkout. `bucketlog.handoff` says why that is safe."""
 
 import asyncio
+import os
+import shlex
 from argparse import Namespace
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -9,18 +11,21 @@ from typing import Any
 
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.results import Saved
+from bucketlog.bucket.settings import plain_credential_process
 from bucketlog.checkout import Checkout, Fence, witnessed_by
 from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
 from bucketlog.cli.parsing import parse
 from bucketlog.cli.session import HOSTS_SHARE, Session
 from bucketlog.errors import Conflict, Error
 from bucketlog.handoff.host import Caller
-from bucketlog.handoff.line import COMMANDS, LINEAGE, WANTS_INPUT
+from bucketlog.handoff.line import COMMANDS, LINEAGE, WANTS_INPUT, WANTS_KEYS
 from bucketlog.leases.ancestry import leases_of
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.holders_above import descent_of, holders_fences, holders_of
 from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
+
+_KEYS_WAIT_S = 5.0  # beside a slower program, the shortcut gains little
 
 
 class _Declined(Exception):
@@ -36,9 +41,10 @@ async def serve(checkout: Checkout, caller: Caller) -> None:
     folder, membership = open_folder(Path(request.cwd, args.directory), request.environ, request.cwd)
     if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.url, checkout.store_id.hex()):
         raise _Declined
-    if not checkout.bucket.has_current_keys():
-        raise _Declined
     session = _HandedOffSession(args, checkout, caller)
+    if not checkout.bucket.has_current_keys(request.keys):
+        _ask_for_keys(caller, session)
+        raise _Declined
     try:
         with witnessed_by(caller.tell_write_id):
             async with asyncio.timeout(HOSTS_SHARE * session.timeout_s):
@@ -46,6 +52,17 @@ async def serve(checkout: Checkout, caller: Caller) -> None:
     except Conflict as error:  # an answer, where any other error may be this process's own
         code = session.console.failure(error)
     await caller.exit(code)
+
+
+def _ask_for_keys(caller: Caller, session: Session) -> None:
+    """A `credential_process` may go by anything, so only the caller's own run of it can show that they are the same."""
+    request = caller.request
+    if not (request.keys or session.is_offline) and (
+        words := shlex.split(plain_credential_process(request.environ) or "")
+    ):
+        caller.tell(
+            WANTS_KEYS + os.fsencode("\0".join([str(min(HOSTS_SHARE * session.timeout_s, _KEYS_WAIT_S)), *words]))
+        )
 
 
 class _HandedOffConsole(Console):

@@ -15,6 +15,7 @@ from bucketlog.handoff.line import (
     OUTPUT,
     SILENCE_S,
     WANTS_INPUT,
+    WANTS_KEYS,
     WRITE_ID,
     WRITES,
     Request,
@@ -34,7 +35,7 @@ class Call:
         self.signal = 0  # that has come meanwhile
         self.waited_s = 0.0
         self._line: _socket.socket | None = None
-        self._is_blocked = False  # on a standard stream
+        self._is_blocked = False  # on a standard stream or a program
 
     def make(self, words: list[str]) -> int | None:
         if sys.platform != "linux" or COMMANDS.isdisjoint(words):
@@ -48,7 +49,10 @@ class Call:
         terminals = "".join(str(stream) for stream in (0, 1, 2) if os.isatty(stream))
         folder, request = likely_folder(words), Request(words, dict(os.environ), os.getcwd(), terminals, None)
         try:
-            if (answer := self._ask(folder, request)) == [WANTS_INPUT]:
+            if (answer := self._ask(folder, request)) and answer[0].startswith(WANTS_KEYS):
+                request.keys = self._find_keys(*os.fsdecode(answer[0][1:]).split("\0"))
+                answer = self._ask(folder, request) if request.keys else []
+            if answer == [WANTS_INPUT]:
                 request.input = self._read_input()
                 answer = self._ask(folder, request)
             return self._print(answer) if answer and answer[-1].startswith(EXIT) else None
@@ -85,7 +89,7 @@ class Call:
                     self.write_id = message[1:]
                 elif message.startswith(LINEAGE):
                     self.lineage = message[1:]
-                elif message.startswith((WANTS_INPUT, OUTPUT, NOTE, EXIT)):
+                elif message.startswith((WANTS_INPUT, WANTS_KEYS, OUTPUT, NOTE, EXIT)):
                     answer.append(message)
             self.waited_s += time.monotonic() - began_at
             return [] if self.signal else answer
@@ -105,6 +109,17 @@ class Call:
         if self._is_blocked:
             self._is_blocked = False
             raise OSError("interrupted")
+
+    def _find_keys(self, seconds: str, *command: str) -> bytes:
+        """Empty if the program fails, or is still running by then."""
+        from bucketlog.bucket.early_keys import EarlyRun
+
+        run, began_at = EarlyRun(list(command)), time.monotonic()
+        self._is_blocked = True
+        run.wait(0 if self.signal else float(seconds))
+        self._is_blocked = False
+        self.waited_s += time.monotonic() - began_at
+        return run.output if run.exit_code == 0 else b""
 
     def _read_input(self) -> bytes:
         """More than a message can hold is left for the command."""

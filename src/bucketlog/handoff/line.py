@@ -14,6 +14,7 @@ SILENCE_S = 0.5  # after which a host counts as stopped or busy
 # The caller sends one request. Each of the host's messages begins with one of these.
 ALIVE, WANTS_INPUT, WRITE_ID, OUTPUT, NOTE, EXIT = b".", b"<", b"#", b"1", b"2", b"="
 LINEAGE = b"@"  # one that was current after the call
+WANTS_KEYS = b"$"  # with the seconds to wait for them, and the words of the `credential_process`
 
 _RIGHTS = b"Uid:", b"Gid:", b"Groups:", b"CapEff:", b"NoNewPrivs:", b"Seccomp"
 _NAMESPACES = "mnt", "net", "user", "uts", "time"
@@ -30,21 +31,26 @@ class Request:
         self.terminals = terminals  # the numbers of the standard streams that are one
         self.input = input  # None until the host has asked for it
         self.note = note  # the name of the caller's, without which no write is sent for it
+        self.keys = b""  # what its `credential_process` printed, once the host has asked for that
 
     def encode(self) -> bytes:
         variables = [f"{name}={value}" for name, value in self.environ.items()]
         sizes = f"{len(self.words)} {len(variables)}"
-        head = os.fsencode("\0".join([sizes, self.cwd, self.terminals, self.note, *self.words, *variables]))
+        head = os.fsencode(
+            "\0".join([sizes, self.cwd, self.terminals, self.note, self.keys.hex(), *self.words, *variables])
+        )
         return head if self.input is None else head + b"\0" + self.input
 
     @classmethod
     def decode(cls, data: bytes) -> "Request":
         sizes, _, data = data.partition(b"\0")
         words, variables = map(int, sizes.split())
-        fields = data.split(b"\0", count := 3 + words + variables)
-        cwd, terminals, note, *texts = map(os.fsdecode, fields[:count])
+        fields = data.split(b"\0", count := 4 + words + variables)
+        cwd, terminals, note, keys, *texts = map(os.fsdecode, fields[:count])
         environ = dict(text.split("=", 1) for text in texts[words:])
-        return cls(texts[:words], environ, cwd, terminals, fields[count] if fields[count:] else None, note)
+        request = cls(texts[:words], environ, cwd, terminals, fields[count] if fields[count:] else None, note)
+        request.keys = bytes.fromhex(keys)
+        return request
 
 
 def address_of(folder: str | os.PathLike[str]) -> str:

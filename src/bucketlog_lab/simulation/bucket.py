@@ -246,7 +246,7 @@ class BucketClient:
         self._bucket = bucket
         self._clock_offset_s: float | None = None
 
-    def has_current_keys(self) -> bool:
+    def has_current_keys(self, printed: bytes = b"") -> bool:
         return True
 
     def needing_keys_within(self, seconds: float) -> AbstractContextManager[None]:
