@@ -54,7 +54,7 @@ async def test_a_prefix_with_more_records_than_a_commit_may_hold_is_refused(monk
 @virtual
 async def test_a_large_write_that_cannot_follow_the_log_must_be_prepared_again(trouble):
     with World() as world:
-        view = checkout_of((await world.start("a")).db).view()
+        view = checkout_of((await world.start("a")).db).local.view()
         other = replace(view.position, chain=bytes(len(view.position.chain)))
         frame = Draft(other.lineage, other.commit, other.digest).frame(other, other.time)
 
